@@ -175,13 +175,13 @@ impl Placer {
             && self.fine_stamps
             && self.main.fence.through < from
             && from <= to
-            && self.is_believable(to);
+            && self.is_believable(to, self.main.latest);
         is_usual.then_some(Span { from, to })
     }
 
     #[inline(always)]
-    fn is_believable(&self, end: Ms) -> bool {
-        (self.sent.to + BELIEVABLE.from..=self.arrived + BELIEVABLE.to).contains(&end)
+    fn is_believable(&self, end: Ms, latest: Ms) -> bool {
+        (self.sent.to + BELIEVABLE.from..=latest).contains(&end)
     }
 
     /// Places any record.
@@ -189,14 +189,14 @@ impl Placer {
         let (kind, flow) = self.dating.read(times);
         let scale =
             kind.and_then(|kind| if kind == self.kind { Some(&self.main) } else { self.other.as_ref() });
-        let Some(Scale { header, lateness, fence, has_stepped, stamps_well, .. }) = scale else {
+        let Some(Scale { header, lateness, latest, fence, has_stepped, stamps_well, .. }) = scale else {
             return self.ending_now(Self::length_of(times), times != FlowTimes::AtExport, self.is_astray());
         };
         let (from, to) = (header + flow.from, header + flow.to);
         // A flow that began before a step back can seem to end before its start.
         let is_old = *stamps_well && !has_stepped && (self.sent.to - OLDEST..self.sent.to).contains(&to);
-        if to < from || !(is_old || self.is_believable(to)) {
-            let is_too_late = (1..=*lateness).contains(&(to - self.arrived - BELIEVABLE.to));
+        if to < from || !(is_old || self.is_believable(to, *latest)) {
+            let is_too_late = (1..=*lateness).contains(&(to - latest));
             return self.ending_now(to - from, true, *has_stepped || is_too_late || self.is_astray());
         }
         let slack = if self.fine_stamps { Slack::NONE } else { WHOLE_SECONDS };

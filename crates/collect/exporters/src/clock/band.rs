@@ -6,7 +6,6 @@
 
 use super::front::MEMORY;
 use super::scale::Offset;
-use super::steps::FOLLOWED_IN;
 use super::{Arrival, Beat, Clock, EXACT, PATH, STEADY};
 use crate::placer::TOLERANCE;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -104,7 +103,7 @@ impl Clock {
         let places_records = self.front.is_some() || !self.dial.whole_seconds;
         if places_records && self.target() - self.placement.offset > TOLERANCE {
             self.placement.rise_to(self.target(), lag);
-            let to = now.max(self.steps.grown.1 - self.grain() + FOLLOWED_IN);
+            let to = self.steps.followed_by(LONG_AGO, self.grain()).max(now);
             self.steps.spoil_doubted(Span { from: now - RISEN_IN, to }, lag, now);
         }
     }

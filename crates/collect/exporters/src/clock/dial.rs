@@ -4,6 +4,9 @@ use super::estimate::Bounds;
 use super::scale::{Offset, Stamp};
 use crate::span::{Ms, SECOND};
 
+/// What the wrap of a 32-bit uptime adds to whole seconds.
+const WRAP: Ms = (1 << 32) % SECOND;
+
 pub(super) struct Dial {
     first: (Stamp, Ms),
     pub(super) newest: Stamp,
@@ -14,6 +17,8 @@ pub(super) struct Dial {
     /// It has been seen to advance. Some exporters send a constant.
     pub(super) runs: bool,
     pub(super) whole_seconds: bool,
+    /// It has kept a reading for a part of a second, so that is no fine clock's chance.
+    has_stood: bool,
     odd_steps: u8,
 }
 
@@ -27,6 +32,7 @@ impl Dial {
             ticked_at: arrived,
             runs: false,
             whole_seconds: header.0 % SECOND == 0,
+            has_stood: false,
             odd_steps: 0,
         }
     }
@@ -46,11 +52,14 @@ impl Dial {
             if step % SECOND != 0 {
                 // One odd step is what the wrap of a whole-second uptime looks like.
                 self.odd_steps = self.odd_steps.saturating_add(1);
-                self.whole_seconds &= self.odd_steps < 2;
+                self.whole_seconds &=
+                    self.odd_steps < 2 && (self.has_stood || step.rem_euclid(SECOND) == WRAP);
             } else {
                 self.odd_steps = 0;
                 // A fine clock that is read once a second also steps by one, but never stands still.
-                self.whole_seconds |= step == SECOND && self.newest_arrived - self.ticked_at >= SECOND / 5;
+                let has_stood = step == SECOND && self.newest_arrived - self.ticked_at >= SECOND / 5;
+                self.whole_seconds |= has_stood;
+                self.has_stood |= has_stood;
             }
             (self.ticked_after, self.ticked_at) = (self.newest_arrived, arrived);
         }

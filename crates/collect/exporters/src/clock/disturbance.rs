@@ -50,9 +50,9 @@ impl Doubt {
     }
 
     /// The clock has most likely stepped, so no short flood is promised a block. Whole seconds can hide a second step.
-    pub(super) fn likely(step: Ms) -> Self {
+    pub(super) fn likely(step: Ms, possible: Ms) -> Self {
         let slack = (step - SPARE).max(SECOND);
-        Self { least: slack, most: slack, is_likely: true }
+        Self { least: slack, most: slack.max(Self::new(0, 0, possible).most), is_likely: true }
     }
 }
 

@@ -60,6 +60,8 @@ pub(super) struct Placement {
     rise: (Offset, Ms, Ms),
     /// A rise that no record has been placed by. The first estimate after a step may be far too high.
     unused: Ms,
+    /// Until then flows may come that were stamped before it was last set back.
+    pub(super) set_back_until: Ms,
 }
 
 impl Placement {
@@ -74,6 +76,7 @@ impl Placement {
             left: ([0; 2], now),
             rise: (offset, 0, now),
             unused: 0,
+            set_back_until: LONG_AGO,
         }
     }
 
@@ -166,6 +169,7 @@ impl Placement {
     /// too young for that to be believed.
     fn set_back(&mut self, back: Ms, lag: Ms) {
         (self.offset, self.unused) = (self.offset + back, self.unused + back.max(0));
+        self.set_back_until = self.filled + lag + MEMORY;
         if self.fence.stands() && back <= lag + 2 * SECOND {
             self.raise(self.fence.through + back.min(lag + SECOND), back);
         }

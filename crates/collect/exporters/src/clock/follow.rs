@@ -5,6 +5,7 @@
 //! here misplaces records or keeps windows partial, and cannot cause a block.
 
 use super::band::Band;
+use super::crowding::Crowding;
 use super::estimate::{Bounds, Estimate};
 use super::fence::{COARSE_SLEW, QUICK_SLEW, SLEW};
 use super::front::{Front, LUCK, MEMORY, SURE, Suspicion};
@@ -19,6 +20,7 @@ impl Clock {
         let before = std::mem::replace(&mut self.estimate, Estimate::new(bounds, now)).offset;
         self.placement.restart(self.estimate.offset - before, lag, now);
         (self.band, self.fell_at, self.front_stepped) = (Band::new(bounds.low, bounds.high, now), None, None);
+        self.crowding = Crowding::NONE;
         self.disturbance.shake(now, lag, 0);
         self.disturbance.note_step(self.disturbance.shaken_until);
         self.spoil_around_jump(self.around_step(0, now), now, lag);
@@ -65,11 +67,11 @@ impl Clock {
             let unused = if self.has_samples() { (beat.advance - self.usual_pause).min(fall) } else { fall };
             self.placement.close_gap(unused, self.dial.newest, beat.advance, now);
         }
-        if self.estimate.is_draining() {
+        if self.estimate.is_draining() || late > STEADY {
             self.steps.prolong(now);
         }
         if bounds.high - self.estimate.offset < STEADY {
-            self.steps.note_on_time();
+            self.steps.note_on_time(now);
         }
     }
 
@@ -134,11 +136,8 @@ impl Clock {
         self.front.iter_mut().for_each(|front| front.follow(late));
         self.disturbance.follow(late - rise);
         self.placement.rise_to(self.estimate.offset, lag);
-        self.steps.spoil_doubted(
-            Span { from: now, to: now.max(since.max(self.steps.grown.1) - self.grain() + FOLLOWED_IN) },
-            lag,
-            now,
-        );
+        let to = self.steps.followed_by(since, self.grain()).max(now);
+        self.steps.spoil_doubted(Span { from: now, to }, lag, now);
         self.steps.settle(now);
     }
 
@@ -153,7 +152,11 @@ impl Clock {
         if self.dial.whole_seconds && self.is_cache() {
             return could_hide && !self.steps.is_explained(late);
         }
-        let has_stood = self.steps.is_sudden(late) && !(self.dial.whole_seconds && front.is_none_or(is_luck));
+        // It stands still while a flood's backlog leaves too, but only a step puts flows that far out of order.
+        let has_room = |front: &Front| late <= front.reach() + self.usual_pause + HARMLESS;
+        let is_shown =
+            !self.dial.whole_seconds || front.is_some_and(|front| has_room(front) && !is_luck(front));
+        let has_stood = self.steps.is_sudden(late) && is_shown;
         let has_receded = |front: &Front| {
             front.is_ordered()
                 && front.receded.at > since - 2 * SECOND
@@ -228,7 +231,7 @@ impl Clock {
             }
             _ => STEADY + blur,
         };
-        let placed_until = self.placement.filled.max(now);
+        let placed_until = self.placement.filled.max(self.dial.newest_arrived).max(now);
         let is_small = self.placement.offset - target <= tolerated;
         let fell_at = self.fell_at.take();
         let must_jump = is_small && self.spoil_small_fall(fell_at, placed_until, lag, now);

@@ -36,12 +36,12 @@ pub(super) const WIDEST: Ms = 2_200;
 /// What the believable ends of one datagram's flows say.
 #[derive(Clone, Copy)]
 pub(super) struct Ends {
-    latest: Stamp,
-    earliest: Stamp,
+    pub(super) latest: Stamp,
+    pub(super) earliest: Stamp,
     /// The furthest that one ended behind the front, and ahead of it.
     behind: Ms,
     leap: Ms,
-    records: Ms,
+    pub(super) records: Ms,
     pub(super) any_unbelievable: bool,
 }
 
@@ -234,7 +234,16 @@ impl Front {
         }
     }
 
-    /// A backlog that comes in no order may show a step back only among the flows of one of its datagrams.
+    /// Takes the oldest flow of a datagram that was overtaken.
+    pub(super) fn observe_rear(&mut self, ends: Ends, is_calm: bool, arrived: Ms) {
+        let oldest = Offset::between(ends.earliest, arrived);
+        self.aged = self.order.aged(oldest);
+        if is_calm {
+            self.order.observe(oldest);
+        }
+    }
+
+    /// Takes the disorder of such a datagram.
     pub(super) fn observe_overtaken(&mut self, ends: Ends, arrived: Ms) {
         self.disorder.observe(ends.behind.min(WIDEST), arrived);
     }
@@ -360,6 +369,11 @@ impl Front {
     /// See [`Order`].
     pub(super) fn is_ordered(&self) -> bool {
         self.order.is_kept(self.arrived)
+    }
+
+    /// How far behind it flows have lately ended.
+    pub(super) fn disorder(&self) -> Ms {
+        self.disorder.get()
     }
 
     /// The longest stretch of stamps that a step back can lately have crowded.

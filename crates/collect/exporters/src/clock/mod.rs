@@ -20,6 +20,7 @@
 //! The front is asked only while flows leave in [`order`]. A cache's steps are those that its headers show.
 
 mod band;
+mod crowding;
 mod dial;
 mod disturbance;
 mod estimate;
@@ -34,6 +35,7 @@ mod slews;
 mod steps;
 
 use self::band::Band;
+use self::crowding::Crowding;
 use self::dial::Dial;
 use self::disturbance::Disturbance;
 pub(crate) use self::disturbance::Doubt;
@@ -70,6 +72,8 @@ const FIRST_WAIT: Ms = 910;
 const BURST: (Ms, Ms) = (STEADY, 2 * STEADY);
 /// A flood that must be detected within a second can wait this long for a fault to show.
 const SIGN: Ms = 300;
+/// Behind a router that holds flows for longer than the first time, its second runs from its proof. It can wait for the other.
+const LATE_SIGN: (Ms, Ms) = (400, 800);
 /// Without a usable sequence, a header up to this much behind the newest is taken for reordering.
 const LONGEST_REORDERING: Ms = 5 * SECOND;
 /// Unbelievable ends that recur within this time are a habit, and not the work of a step that was taken back.
@@ -98,6 +102,8 @@ pub(crate) struct Scale {
     /// The moment of the header's reading, and how much later that is than the estimate says.
     pub(crate) header: Ms,
     pub(crate) lateness: Ms,
+    /// No flow can have ended later than this.
+    pub(crate) latest: Ms,
     pub(crate) fence: Fence,
     pub(crate) doubt: Doubt,
     /// The clock may have stepped back just before then, and the flows that it stamped twice may still be in its cache.
@@ -114,6 +120,7 @@ impl Scale {
         Self {
             header,
             lateness: 0,
+            latest: header + BELIEVABLE.to,
             fence,
             doubt: Doubt::default(),
             suspected: None,
@@ -133,6 +140,7 @@ pub(crate) struct Clock {
     level_front: (Offset, Ms),
     placement: Placement,
     front: Option<Front>,
+    crowding: Crowding,
     disturbance: Disturbance,
     steps: Steps,
     usual_pause: Ms,
@@ -164,6 +172,7 @@ impl Clock {
             dial,
             estimate,
             front: None,
+            crowding: Crowding::NONE,
             disturbance: Disturbance::NONE,
             steps: Steps::new(arrived),
             usual_pause: SECOND,
@@ -259,9 +268,16 @@ impl Clock {
 
     /// The flows can show a fault a little before whole seconds do, so records wait while those look odd.
     fn await_sign(&mut self, now: Ms) {
-        let is_odd = |front: &Front| self.disturbance.is_on() || now - front.fell_at < SIGN;
-        let waits = self.dial.whole_seconds && self.front.as_ref().is_some_and(is_odd);
-        self.odd_since = (waits && !self.disturbance.is_near_a_fault(now, 0)).then_some(now - SIGN);
+        let is_believed = self.dial.whole_seconds && !self.disturbance.is_near_a_fault(now, 0);
+        self.odd_since = self.front.as_ref().filter(|_| is_believed).and_then(|front| {
+            let is_late = front.is_ordered() && front.disorder() > LATE_SIGN.0;
+            let wait = if is_late { LATE_SIGN.1 } else { SIGN };
+            if now - front.fell_at < wait || (is_late && self.crowding.is_like_a_step()) {
+                Some(now - wait)
+            } else {
+                self.disturbance.is_on().then_some(now - SIGN)
+            }
+        });
     }
 
     /// The clock has most likely stepped, so the records that waited for its tick are no evidence.
@@ -331,10 +347,8 @@ impl Clock {
             if order == Order::Next {
                 self.disturbance.note_unsteady(now);
             }
-            let is_disturbed = self.disturbance.is_on() || self.disturbance.is_near_a_fault(now, lag);
-            if let Some(front) = self.front.as_mut().filter(|front| is_disturbed || front.has_gained()) {
-                front.observe_overtaken(Ends::read(header, ends, BELIEVABLE, Some(front)), now);
-            }
+            let ends = self.read_ends(header, ends, BELIEVABLE, now);
+            self.observe_overtaken(ends, arrival);
             return;
         }
         let beat = Beat { pause: now - self.dial.newest_arrived, advance: header - self.dial.newest };
@@ -344,8 +358,8 @@ impl Clock {
         // A pause can hide a step back from the header. Flows from before it end after their header, but not after now.
         let ahead = if runs_back { 0 } else { now - self.estimate.offset.moment_of(header) };
         let believable = Span { to: ahead.max(BELIEVABLE.to), ..BELIEVABLE };
-        let latest_end =
-            self.observe_flows(Ends::read(header, ends, believable, self.front.as_ref()), ahead, now);
+        let ends = self.read_ends(header, ends, believable, now);
+        let latest_end = self.observe_flows(ends, ahead, now);
         if !self.dial.whole_seconds || self.dial.tick_seen_within() <= STEADY {
             self.starting_until = None;
         }
@@ -359,6 +373,42 @@ impl Clock {
             self.observe_bounds(bounds, beat, arrival);
         } else {
             self.estimate = Estimate::new(bounds, now);
+        }
+        if self.front.is_some() {
+            self.steps.observe_offset(self.estimate.offset, self.blur(), lag, now);
+        }
+        self.await_sign(now);
+    }
+
+    #[inline(always)]
+    fn read_ends(
+        &mut self,
+        header: Stamp,
+        ends: impl Iterator<Item = Ms>,
+        believable: Span,
+        now: Ms,
+    ) -> Ends {
+        let ends = Ends::read(header, ends, believable, self.front.as_ref());
+        if ends.any_unbelievable {
+            let from = if now - self.unbelievable.to < HABIT { self.unbelievable.from } else { now };
+            self.unbelievable = Span { from, to: now };
+        }
+        if ends.records > 0 {
+            self.crowding.observe(ends);
+        }
+        ends
+    }
+
+    /// A backlog that comes in no order may show a step back only in the datagrams that were overtaken.
+    #[cold]
+    fn observe_overtaken(&mut self, ends: Ends, Arrival { at: now, lag, .. }: Arrival) {
+        let Some(front) = self.front.as_mut().filter(|_| ends.latest().is_some()) else { return };
+        front.observe_rear(ends, self.estimate.late_since.is_none() && !self.disturbance.is_on(), now);
+        if self.dial.whole_seconds && front.has_aged() {
+            self.disturbance.note_unsteady(now);
+        }
+        if self.disturbance.is_on() || self.disturbance.is_near_a_fault(now, lag) || front.has_gained() {
+            front.observe_overtaken(ends, now);
         }
         self.await_sign(now);
     }
@@ -396,10 +446,6 @@ impl Clock {
 
     /// Returns the latest end of a datagram's flows. Its header is so `late`.
     fn observe_flows(&mut self, ends: Ends, late: Ms, now: Ms) -> Option<Stamp> {
-        if ends.any_unbelievable {
-            let from = if now - self.unbelievable.to < HABIT { self.unbelievable.from } else { now };
-            self.unbelievable = Span { from, to: now };
-        }
         let latest = ends.latest()?;
         let is_new = self.front.is_none() && self.placement.filled == LONG_AGO;
         if is_new && self.dial.watched_for() < 2 * SECOND && self.dial.tick_seen_within() > SECOND / 2 {
@@ -492,8 +538,9 @@ impl Clock {
             return Doubt::default();
         };
         let by_headers = self.longest_step(arrived);
+        let hidden = if is_near_a_fault { self.longest_hidden_step(front, arrived, lag) } else { 0 };
         if arrived <= self.disturbance.stepped_until {
-            return Doubt::likely(by_headers.max(front.reach()).min(WIDEST));
+            return Doubt::likely(by_headers.max(front.reach()).min(WIDEST), hidden);
         }
         let late = self.disturbance.lateness(front, self.estimate.offset);
         let mut stretch = front.reach();
@@ -512,18 +559,23 @@ impl Clock {
             late.max(front.deviation).min(by_headers)
         };
         let seen = if self.disturbance.is_on() { seen } else { 0 };
-        let hidden = if is_near_a_fault { self.longest_hidden_step(front, arrived) } else { 0 };
         Doubt::new(stretch, seen, hidden.max(seen.min(2 * stretch)))
     }
 
     /// The longest step back that the flows leave room for, if another fault has cancelled the lateness that it makes.
-    fn longest_hidden_step(&self, front: &Front, arrived: Ms) -> Ms {
+    fn longest_hidden_step(&self, front: &Front, arrived: Ms, lag: Ms) -> Ms {
+        // Two steps leave no more disorder than one, and a datagram that is still on its way hides a part of it.
+        if self.dial.whole_seconds && front.reach() > HARMLESS && self.crowding.is_like_a_step() {
+            return (2 * front.reach()).max(self.coarseness());
+        }
         // A scan that sorts its flows shows no disorder among its own, but the step has put it off.
         let Span { from, to } = self.steps.pause;
         let put_off =
             if arrived - to <= self.coarseness() / 2 { (to - from).min(self.coarseness()) } else { 0 };
         let by_flows = front.reach().max((front.reach() + put_off).min(SECOND));
-        by_flows.min(self.longest_step(arrived).max(self.grain() + self.usual_pause))
+        // A pause in sending hides a step from fine headers as whole seconds do, if a delay ends in it.
+        let unseen = if arrived - to <= lag { SECOND - 1 } else { self.grain() };
+        by_flows.min(self.longest_step(arrived).max(unseen + self.usual_pause))
     }
 
     /// A step back that is likely, and has yet to be followed, stamps flows in a time that the router had finished sending.
@@ -557,8 +609,12 @@ impl Clock {
             self.follow_estimate(target, risen, arrived, lag);
         }
         let (Placement { offset, fence, .. }, front) = (&self.placement, self.front.as_ref());
+        // A flow that ends after its header was stamped before a step back, so only the offset from before that places it.
+        let by_header =
+            if arrived < self.placement.set_back_until { offset.moment_of(header) + EXACT } else { arrived };
         Scale {
             header: offset.moment_of(header),
+            latest: arrived.min(by_header) + BELIEVABLE.to,
             lateness: *offset - target,
             fence: self.fence_at(arrived),
             doubt: self.doubt(arrived, lag),

@@ -3,9 +3,11 @@
 //! A late stream has been delayed, or its clock has stepped back. Its windows are in doubt until that is known. If the
 //! lateness ends by itself, it was a delay, and they are right. If the offset moves first, all of them are spoiled.
 
-use super::STEADY;
 use super::front::{CREDIT, MEMORY};
+use super::scale::Offset;
+use super::{EXACT, STEADY};
 use crate::pace::RecentMax;
+use crate::placer::TOLERANCE;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// A step's windows are partial for this long, since it may have taken a delay into the offset.
@@ -29,9 +31,14 @@ pub(super) struct Steps {
     late_at: Ms,
     pub(super) latest: Ms,
     /// The lateness when it last grew, and when that was. A delay that adds to a step is a disturbance of its own.
-    pub(super) grown: (Ms, Ms),
+    grown: (Ms, Ms),
+    /// When a datagram last came on time, and when one last did before a lateness.
+    on_time_at: [Ms; 2],
     /// The longest that stamps have lately stood still while datagrams kept their pace.
     pub(super) stood: RecentMax,
+    /// The offset by which the doubted records have been placed, and up to when steps have spoiled windows.
+    assumed: Option<Offset>,
+    stepped_until: Ms,
     /// The time whose traffic steps may have misplaced, until the stream takes note.
     pub(super) spoiled: Option<Span>,
 }
@@ -48,7 +55,10 @@ impl Steps {
             late_at: LONG_AGO,
             latest: 0,
             grown: (0, LONG_AGO),
+            on_time_at: [LONG_AGO; 2],
             stood,
+            assumed: None,
+            stepped_until: LONG_AGO,
             spoiled: None,
         }
     }
@@ -93,8 +103,14 @@ impl Steps {
 
     /// A datagram has come on time, so no earlier pause explains a later lateness.
     #[inline]
-    pub(super) fn note_on_time(&mut self) {
-        (self.paused, self.latest, self.grown.0) = (0, 0, 0);
+    pub(super) fn note_on_time(&mut self, now: Ms) {
+        (self.paused, self.latest, self.grown.0, self.on_time_at[0]) = (0, 0, 0, now);
+    }
+
+    /// A lateness that has shown `since` then is taken for a step. It may be a delay, so windows are spoiled for as long as
+    /// the earliest such step allows. Headers can have hidden that for their `grain`.
+    pub(super) fn followed_by(&self, since: Ms, grain: Ms) -> Ms {
+        (since.max(self.grown.1) - grain).max(self.on_time_at[1] + EXACT) + FOLLOWED_IN
     }
 
     pub(super) fn note_growth(&mut self, late: Ms, tolerated: Ms, now: Ms) {
@@ -107,6 +123,7 @@ impl Steps {
     /// A datagram is `late`, and a step back since `from` could be the cause.
     pub(super) fn note_late(&mut self, late: Ms, from: Ms, now: Ms) {
         (self.late_at, self.latest) = (now, self.latest.max(late));
+        self.on_time_at[1] = self.on_time_at[0];
         let from = from.min(now - late);
         self.doubt(if self.pause.to == now { from.min(self.pause.from) } else { from }, now, AFTERMATH);
     }
@@ -131,7 +148,31 @@ impl Steps {
         let paused = (now - self.pause.to < SECOND).then_some(self.pause.from);
         let from = self.doubted_since(now).into_iter().chain(paused).fold(sent.from, Ms::min) - lag;
         self.spoil(Span { from, to: sent.to });
+        self.stepped_until = self.stepped_until.max(sent.to);
         from
+    }
+
+    /// A delay that ends leaves the offset where it was. So if that moves while late datagrams are in doubt, their windows
+    /// are spoiled, whatever has moved it. Until a step, whole seconds may still lower it by their `blur`.
+    #[inline]
+    pub(super) fn observe_offset(&mut self, offset: Offset, blur: Ms, lag: Ms, now: Ms) {
+        let Some(assumed) = self.assumed.filter(|_| self.doubt.to > now) else {
+            self.assumed = Some(offset);
+            return;
+        };
+        let has_stepped = self.stepped_until >= self.doubt.from;
+        let fall = if has_stepped { TOLERANCE } else { blur.max(EXACT) };
+        if (has_stepped || self.late_at >= self.doubt.from) && !(-fall..=EXACT).contains(&(offset - assumed))
+        {
+            // Once a coarse clock is on time again, its health says how exact it is.
+            let to = if blur > 0 && offset < assumed {
+                self.late_at.max(self.pause.to).max(self.doubt.from)
+            } else {
+                now
+            };
+            self.spoil_doubted(Span::at(to), lag, now);
+            self.assumed = Some(offset);
+        }
     }
 
     /// Keeps up a doubt about a delay, since the delay has not yet drained.

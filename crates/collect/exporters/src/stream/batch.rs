@@ -6,10 +6,11 @@
 use floodwall_flow::{Datagram, Record};
 use floodwall_model::{Slack, Time};
 
-use super::Context;
+use super::{Context, WARM_UP};
 use crate::clock::{Doubt, STEADY, Slacks, Slews};
 use crate::gaps::{Marks, Reason};
 use crate::header_rate::Change;
+use crate::lags::LONGEST_LAG;
 use crate::lengths::LARGE;
 use crate::placer::{GRAIN, Placed, Placer};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -257,15 +258,19 @@ impl Batch<'_> {
         let &Placed { span, fence, is_astray, .. } = placed;
         let beyond = if is_astray || !flows.is_evidence { 0 } else { (span.to - fence.through).max(0) };
         let part = placed.proved * beyond as f64 / (span.to - span.from + 1 + fence.shortened) as f64;
-        // A step may have made the flow older than any that windows wait for.
+        // Steps may have made the flow older than any that windows wait for, and headers show only their sum.
         let earliest = fence.earliest.max(cx.outlet.windows.next().from);
         let moved = |time: Ms| {
-            if is_astray { time.max(earliest) } else { time.max(earliest.min(time + fence.aged)) }
+            let is_old =
+                !is_astray && (earliest - LONGEST_LAG..earliest - WARM_UP).contains(&(time + fence.aged));
+            if is_old { time + fence.aged } else { time.max(earliest) }
         };
         let to = if beyond > 0 { span.to } else { moved(span.to).min(self.placer.arrived) };
         let from = moved(span.from).min(to);
         if is_astray {
             self.steps.add(Reason::ClockStep, Span { from: from.min(to - self.lag), to }, 1.0);
+        } else if from > span.from {
+            self.steps.add(Reason::ClockStep, Span::between(from, to.min(fence.through)), 1.0);
         }
         let shift = cx.outlet.windows.shift();
         let doubted =

@@ -170,7 +170,8 @@ impl Stream {
         let numbers = self.numbers(datagram);
         let order = self.sequence.order(&numbers, arrived);
         // Messages that use no number share one, so nothing shows whether they were overtaken.
-        let proved = if order == Order::Next && numbers.step == Some(0) { Order::Unknown } else { order };
+        let is_shared = numbers.step == Some(0) && self.sequence.expects(numbers.sequence);
+        let proved = if order == Order::Next && is_shared { Order::Unknown } else { order };
         let arrival = self.arrival(arrived, proved, cx.router);
         if !self.waiting.is_empty() && self.timeline.jumps(&datagram.header, arrival) {
             self.timeline.prepare_for_jump(arrived);

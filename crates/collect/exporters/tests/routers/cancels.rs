@@ -4,7 +4,7 @@ use floodwall_flow::Format;
 
 use crate::detector::{crossed_at, evidence};
 use crate::mix::{Dice, Fault, Mix};
-use crate::mixes::for_each_seed;
+use crate::mixes::{check_three_quarters, for_each_seed};
 use crate::rig::Rig;
 use crate::twin;
 
@@ -86,9 +86,29 @@ fn no_steady_router_sends_a_step_back_that_a_header_shows() {
 }
 
 #[test]
-#[should_panic(expected = "2 failed")]
-fn known_issue_three_quarters_is_not_blocked_just_before_a_fault_shows() {
-    for_each_seed([52_000_521, 52_016_308].into_iter(), check_step_beside_a_fault);
+fn three_quarters_is_not_blocked_just_before_a_fault_shows() {
+    let seeds = [52_000_521, 52_016_308, 100_001_347, 100_002_917, 100_004_872, 100_009_631];
+    for_each_seed(seeds.into_iter(), check_step_beside_a_fault);
+}
+
+#[test]
+fn a_delay_does_not_make_flows_from_before_a_step_back_believable() {
+    assert_eq!(play(&mut Dice::new(100_007_644)), Ok(false));
+}
+
+#[test]
+fn steps_back_that_are_longer_than_the_disorder_they_leave_block_nobody() {
+    for_each_seed([101_000_085, 101_003_779, 101_005_991, 101_006_072, 101_006_550].into_iter(), |dice| {
+        dice.is_close = true;
+        check_step_beside_a_fault(dice)
+    });
+}
+
+#[test]
+fn a_step_back_that_is_longer_than_a_fine_header_shows_blocks_nobody() {
+    let mut dice = Dice::new(101_000_310);
+    (dice.format, dice.is_close) = (Some(Format::NetflowV9), true);
+    assert_eq!(check_three_quarters(&mut dice), Ok(()));
 }
 
 /// An sFlow agent stalls within three seconds of another fault.

@@ -7,7 +7,7 @@ use floodwall_model::chance::Samples;
 
 use crate::detector::Evidence;
 use crate::rig::{FORMATS, Rig, noise};
-use crate::unshown::{Allowance, DRIFT, Sent, unshown_steps};
+use crate::unshown::{Allowance, DRIFT, Sent, steady_twin, unshown_steps};
 
 /// Faults begin in here, and every one is over by `END`.
 pub(crate) const FAULTS: Range<i64> = 8_000..20_000;
@@ -24,11 +24,13 @@ pub(crate) struct Dice {
     rolls: i64,
     /// Every mix is of this format, whichever was drawn.
     pub(crate) format: Option<Format>,
+    /// Every disturbed mix has one fault more, and each begins soon after the one before, or after its slower path ends.
+    pub(crate) is_close: bool,
 }
 
 impl Dice {
     pub(crate) fn new(seed: i64) -> Self {
-        Self { rolls: seed << 32, format: None }
+        Self { rolls: seed << 32, format: None, is_close: false }
     }
 
     pub(crate) fn roll(&mut self, range: Range<i64>) -> i64 {
@@ -129,7 +131,8 @@ impl Mix {
     /// One to three steps, queues, delays that end and stalls. A quarter have a slower path besides.
     pub(crate) fn draw_disturbed(dice: &mut Dice) -> Self {
         let mut mix = Self::draw(dice);
-        let mut kinds: Vec<_> = (0..dice.roll(1..4)).map(|_| dice.roll(0..4)).collect();
+        let mut kinds: Vec<_> =
+            (0..dice.roll(1..4) + i64::from(dice.is_close)).map(|_| dice.roll(0..4)).collect();
         kinds.extend((dice.roll(0..4) == 0).then_some(4));
         for kind in kinds {
             let speed = dice.pick(&[125, 200, 400, 100_000]);
@@ -143,6 +146,9 @@ impl Mix {
             };
             mix.faults.push((dice.roll(FAULTS), fault));
         }
+        if dice.is_close {
+            mix.bring_faults_together(dice);
+        }
         // Dice of its own leave the rest of each seed as the journal knows it.
         let mut dice = Dice { rolls: !dice.rolls, ..*dice };
         if matches!(mix.format, Format::NetflowV5 | Format::NetflowV9) && dice.roll(0..3) == 0 {
@@ -150,6 +156,15 @@ impl Mix {
             mix.faults.push((dice.roll(FAULTS), Fault::DayStep { by }));
         }
         mix
+    }
+
+    fn bring_faults_together(&mut self, dice: &mut Dice) {
+        let mut next = FAULTS.start + dice.roll(0..3_000);
+        for (at, fault) in self.faults.iter_mut().rev() {
+            let lasts = if matches!(fault, Fault::Slower { .. }) { dice.pick(&[0, SLOWER_FOR]) } else { 0 };
+            let longest = dice.pick(&[300, 1_000, 3_000]);
+            (*at, next) = (next, next + lasts + dice.roll(1..longest));
+        }
     }
 
     /// Its faults delay its records and keep their times.
@@ -352,6 +367,21 @@ impl Run {
             .filter(|_| !self.mix.is_steady)
             .map(|(time, size)| (time.start..time.end.min(made_up), size))
             .collect()
+    }
+
+    /// Whether a [`steady_twin`]'s flow passed within `exact` of where the one from `time` was `placed`.
+    pub(crate) fn is_twins_place(
+        &self,
+        time: i64,
+        placed: i64,
+        exact: i64,
+        window: i64,
+        settled: i64,
+    ) -> bool {
+        let stepped = self.mix.steps().filter(|(at, _)| *at <= time).map(|(_, by)| by).sum();
+        self.mix.format != Format::Sflow
+            && steady_twin(&self.sends, (time, stepped), window, settled)
+                .is_some_and(|errors| (errors.start - exact..errors.end + exact).contains(&(placed - time)))
     }
 
     /// While an sFlow agent drains a stall, it may be behind by so much without that showing. It then sends the same as one

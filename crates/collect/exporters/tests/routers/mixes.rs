@@ -314,7 +314,7 @@ fn check_right(run: &Run) -> Result<(), String> {
     let completed_at = |window| {
         rig.verdicts.get(&window).into_iter().flatten().find(|(_, gaps)| gaps.is_empty()).map(|(at, _)| *at)
     };
-    let (was_complete, may_revise) = (|window| completed_at(window).is_some(), run.passes_for_late_records());
+    let may_revise = run.passes_for_late_records();
     let unseen_of = |is_kind: fn(&Fault) -> bool| {
         let faults = (0..mix.faults.len()).filter(|fault| is_kind(&mix.faults[*fault].1));
         Vec::from_iter(faults.map(|fault| unseen(run, fault)))
@@ -342,6 +342,9 @@ fn check_right(run: &Run) -> Result<(), String> {
             time - mix.flow_ms - margin < (window + 1) * 1_000 && window * 1_000 <= time + margin
         };
         let mut windows = flow.start.div_euclid(1_000).max(0)..=flow.end.div_euclid(1_000);
+        let was_complete = |window| {
+            completed_at(window).is_some_and(|at| !run.is_twins_place(time, flow.end, EXACT, window, at))
+        };
         let revises = |window| may_revise && completed_at(window) < Some(flow.at);
         let is_stray = windows.any(|window| !belongs(window) && was_complete(window) && !revises(window));
         let (own, is_inside) = (time / 1_000, (margin..1_000 - margin).contains(&(time % 1_000)));

@@ -9,6 +9,7 @@ use crate::mixes::{
     check_disturbed_windows, check_lasting_when_disturbed, check_one_second, check_prompt_detection,
     check_steady_windows, check_three_quarters, check_two_seconds,
 };
+use crate::worlds::check_in_any_trouble;
 
 /// Each line is a test's name, its check and seed, the format that every mix is forced to, and how it still fails.
 macro_rules! replay {
@@ -56,6 +57,14 @@ replay! {
     complete_windows_are_right_12015015: check_disturbed_windows(12_015_015);
     complete_windows_are_right_5017398: check_disturbed_windows(5_017_398);
     complete_windows_are_right_6009527: check_disturbed_windows(6_009_527);
+    a_flow_across_two_steps_revises_no_window: check_disturbed_windows(60_011_053);
+    three_steps_between_two_datagrams_leave_earlier_windows_right: check_in_any_trouble(60_002_833);
+    a_fall_that_is_found_after_two_delays_spoils_their_windows: check_disturbed_windows(60_018_701);
+    a_step_that_a_delay_keeps_from_being_measured_spoils_its_windows: check_disturbed_windows(100_003_519, Ipfix);
+    a_delay_that_passes_for_a_step_spoils_five_seconds: check_disturbed_windows(100_006_602, Ipfix);
+    a_coarse_clocks_lateness_is_doubted_while_it_is_proved: check_disturbed_windows(100_006_635, Ipfix);
+    a_fall_spoils_the_windows_of_records_that_waited: check_in_any_trouble(101_002_397, Ipfix);
+    a_move_that_no_header_shows_is_placed_as_its_twins_must_be: check_disturbed_windows(60_007_780);
     a_step_back_in_a_stall_leaves_earlier_windows_right: check_disturbed_windows(50_010_643);
     a_step_in_a_backlog_spoils_all_of_its_windows: check_disturbed_windows(51_005_397);
     a_rise_that_is_followed_in_parts_spoils_windows: check_disturbed_windows(51_008_717);
@@ -64,8 +73,8 @@ replay! {
     a_short_stalls_slow_drain_is_in_no_complete_window: check_disturbed_windows(50_008_144);
     a_drain_in_slow_turns_is_in_no_complete_window: check_disturbed_windows(51_020_232);
     steps_that_cancel_in_a_delay_spoil_its_windows: check_disturbed_windows(54_026_886);
-    known_issue_complete_windows_are_right_54018251: check_disturbed_windows(54_018_251) => "was placed at";
-    known_issue_complete_windows_are_right_54023188: check_disturbed_windows(54_023_188) => "was placed at";
+    complete_windows_are_right_54018251: check_disturbed_windows(54_018_251);
+    complete_windows_are_right_54023188: check_disturbed_windows(54_023_188);
     known_issue_complete_windows_are_right_54029127: check_disturbed_windows(54_029_127) => "was placed at";
     steady_windows_are_complete_12007787: check_steady_windows(12_007_787);
     steady_windows_are_complete_12011377: check_steady_windows(12_011_377);
@@ -98,6 +107,7 @@ replay! {
     a_step_back_after_a_delay_ends_blocks_nobody: check_three_quarters(30_001_191, Ipfix);
     a_step_back_in_a_drain_blocks_nobody: check_three_quarters(30_003_638, Ipfix);
     two_short_steps_back_block_nobody: check_three_quarters(30_004_064, Ipfix);
+    a_fine_clock_that_is_read_on_whole_seconds_shows_its_step: check_cache_that_steps(101_002_663);
     a_step_that_passes_for_drift_in_a_cache_blocks_nobody: check_cache_that_steps(30_002_378);
     an_overtaken_datagram_in_a_delay_is_no_step: check_two_seconds(30_000_277, Ipfix);
     a_thin_streams_flood_gets_no_slack_in_a_delay: check_two_seconds(41_000_557, Ipfix);
@@ -109,7 +119,7 @@ replay! {
     three_quarters_is_not_blocked_44002024: check_three_quarters(44_002_024, Ipfix);
     a_queue_in_a_delay_hides_no_agents_flood: check_two_seconds(70_001_545);
     traffic_that_leaps_in_an_agents_drain_blocks_nobody: check_three_quarters(70_008_560);
-    known_issue_two_seconds_are_blocked_53000050: check_two_seconds(53_000_050, Ipfix) => "blocked at None";
+    two_seconds_are_blocked_53000050: check_two_seconds(53_000_050, Ipfix);
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);
 }

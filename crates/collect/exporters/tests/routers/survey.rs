@@ -4,8 +4,8 @@
 //! MIXES=90000000..90020000 cargo test -p floodwall-exporters --profile simulation --test routers survey -- --ignored --nocapture
 //! ```
 //!
-//! `CHECKS=worlds,burst:ipfix` runs only those checks, and a format after a colon is forced on every router. `THREADS` is
-//! all cores by default.
+//! `CHECKS=worlds,burst:ipfix` runs only those checks, and a format after a colon is forced on every router. `:close` brings
+//! a mix's faults together. `THREADS` is all cores by default.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -53,14 +53,14 @@ fn format_named(name: &str) -> Format {
 
 /// Returns how many seeds fail.
 fn run(named: &str, seeds: &[i64], threads: usize) -> usize {
-    let (name, format) =
-        named.split_once(':').map_or((named, None), |(name, it)| (name, Some(format_named(it))));
+    let (name, options) = named.split_once(':').unwrap_or((named, ""));
+    let format = options.split(':').find(|option| !["", "close"].contains(option)).map(format_named);
     let (_, check) = ANSWERS.iter().chain(OTHERS).find(|(own, _)| *own == name).expect("CHECKS names checks");
     let (next, failed) = (AtomicUsize::new(0), AtomicUsize::new(0));
     let work = || {
         while let Some(seed) = seeds.get(next.fetch_add(1, Ordering::Relaxed)) {
             let mut dice = Dice::new(*seed);
-            dice.format = format;
+            (dice.format, dice.is_close) = (format, options.contains("close"));
             if let Err(why) = check(&mut dice) {
                 println!("{named} {seed}: {why}");
                 failed.fetch_add(1, Ordering::Relaxed);

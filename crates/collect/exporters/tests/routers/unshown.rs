@@ -46,6 +46,25 @@ impl Sent {
     }
 }
 
+/// The errors of placement that are right for a steady twin, at a `time` when the router's own steps came to `stepped`.
+///
+/// The twin sends the same datagrams. They have kept one distance for five seconds before the `window`, and keep it until
+/// that has `settled`, so it is owed as complete. Around `time` they arrive at once, and that says how its clock stands.
+pub(crate) fn steady_twin(
+    sent: &[Sent],
+    (time, stepped): (i64, i64),
+    window: i64,
+    settled: i64,
+) -> Option<Range<i64>> {
+    let bounds = |from: i64, to: i64| {
+        let all = sent.iter().filter(|it| from <= it.at + it.delay && it.at <= to).map(Sent::distance);
+        all.reduce(|(least, most), (low, high)| (least.max(low), most.min(high)))
+    };
+    let (least, most) = bounds(window * 1_000 - FOLLOWED_IN, settled.max(window * 1_000 + 2_000))?;
+    let (low, high) = bounds(time - 1_000, time + 1_000)?;
+    (least - most <= STEADY + DRIFT).then_some(low.min(high) + stepped..high + stepped + 1)
+}
+
 /// One or more steps between two datagrams.
 struct Step<'a> {
     /// The datagrams since the step before, up to the next one, and up to the end.
