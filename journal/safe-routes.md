@@ -100,6 +100,14 @@ That wait is in the router alone. Time to block runs until an enforcer has sent 
 
 An ended cut is withdrawn in the round in which it ends, after that round's announcements. A slow router's next block waits behind those withdrawals, which is a known issue.
 
+These are single runs with real GoBGP and a scripted peer on a busy machine. An operator added 80 rules, withdrew them, and added one more.
+
+| until the peer had it | no trusted source | one, with paced ends | one, as kept |
+| --- | --- | --- | --- |
+| the slowest of the 80 blocks | 23 ms | 35 ms | 43 ms |
+| the last withdrawal, after the edge listed nothing | at once | 2.65 s | 0.65 s |
+| the next block's first route | 0.01 s | 0.10 s | 0.65 s |
+
 The first version cut nothing for a rule set that might be stale, since such a set may withdraw nothing, and cuts would have kept later floods out. But an enforcer has only such sets until a majority of the controllers has spoken.
 So a cut may now always give way to its whole drop, which lets nothing through.
 
