@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::ops::Range;
 
 use floodwall_model::{Class, ClassSet, NodeName, Portion, Sieve, Time};
 use ipnet::IpNet;
@@ -43,6 +44,8 @@ pub struct Alarm {
     /// All of the watched traffic that is in no total.
     pub runs: Vec<Run>,
     pub totals: Vec<Total>,
+    /// The hosts of whose [excerpts](Watch::excerpts) it has sums, each with the start of that.
+    pub excerpted: Vec<(IpNet, Time)>,
     /// `None` if it has no sums and no descriptions.
     pub looks: Option<Looks>,
     /// Of all that the collector has had since its last alarm, for this shard or another.
@@ -382,6 +385,11 @@ pub struct Watch {
     pub start: Vec<(IpNet, Time)>,
     /// Those of `start` of which it wants no [`Description`]s.
     pub plain: BTreeSet<IpNet>,
+    /// Hosts of `start`, each with the classes of which totals will do for what has been kept. No other replica need agree,
+    /// since all have had the excerpt that proved its flood.
+    pub totalled_past: Vec<(IpNet, ClassSet)>,
+    /// Hosts of which it wants, just once, the sums that a watch from the first time would begin with, up to the second time.
+    pub excerpts: Vec<(IpNet, Range<Time>)>,
     pub stop: Vec<IpNet>,
     /// The classes of some watched hosts and subnets of which totals will now do. They are sent so only while all of the
     /// shard's replicas in reach agree.

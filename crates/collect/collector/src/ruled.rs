@@ -53,6 +53,10 @@ impl Ruled {
         self.by_net.is_empty()
     }
 
+    pub(crate) fn len(&self) -> usize {
+        self.by_net.len()
+    }
+
     pub(crate) fn is_storm(&self) -> bool {
         self.by_net.len() > STORM
     }

@@ -19,6 +19,8 @@ use crate::ruled::{Hit, Ruled};
 const MOST_SUMS: usize = 1 << 16;
 /// Past so many exporters of targets, those that have been named are forgotten, and so named again.
 const MOST_NAMED: usize = 1 << 18;
+/// Both are at least so many for each rule, or a storm's floods would each be attributed several times a second.
+const MOST_A_RULE: usize = 32;
 /// A second that is so many times the last attribution has one of its own: as a rule, and in a storm of rules.
 const RISE: [f64; 2] = [1.1, 2.0];
 
@@ -59,11 +61,12 @@ impl Tallies {
 
     /// Gives out the seconds up to `through`.
     pub(crate) fn poll(&mut self, through: Epoch, mut send: impl FnMut(ShardId, Attribution)) {
-        let is_full = self.sums.len() > MOST_SUMS;
+        let room = MOST_A_RULE * self.ruled.len();
+        let is_full = self.sums.len() > MOST_SUMS.max(room);
         if through == std::mem::replace(&mut self.sent_through, through) && !is_full {
             return;
         }
-        if self.named.len() > MOST_NAMED {
+        if self.named.len() > MOST_NAMED.max(room) {
             (self.named, self.told) = Default::default();
         }
         let is_due = |epoch: Epoch| epoch <= through || is_full;

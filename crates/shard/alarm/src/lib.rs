@@ -63,6 +63,11 @@ fn likely_place(length: u16, [early, late]: [u16; 2]) -> (i32, u16) {
     (i32::from(late) - i32::from(length.min(slack) / 2), length.max(slack))
 }
 
+#[inline]
+fn is_host(prefix: IpNet) -> bool {
+    prefix.prefix_len() == prefix.max_prefix_len()
+}
+
 /// Whether a prefix is wider than a subnet.
 fn is_wide(prefix: IpNet) -> bool {
     prefix.prefix_len() < subnet_of(prefix.addr()).prefix_len()

@@ -43,6 +43,9 @@ const REVIEW: Duration = Duration::from_micros(30);
 const SECONDS_PER_POLL: usize = 2;
 /// The readings that are due are spread over this many polls, as making all at once would hold up detection and answers.
 const POLLS: usize = 5;
+/// Past so many in a poll, seconds take turns for only one flood in the first number, and looks are for one in the second.
+/// That is half as fast again as they fall due. Faster, a backlog would make the replica behind, and stop them altogether.
+const MANY_PER_POLL: (usize, [usize; 2]) = (1024, [7, 20]);
 /// A replica that is behind makes no more than this.
 const FEWEST_PER_POLL: usize = 16;
 
@@ -137,13 +140,15 @@ impl Readings {
         }
         let mut read = Read::default();
         let most = |due: usize| if sources.is_behind { FEWEST_PER_POLL } else { due.max(FEWEST_PER_POLL) };
+        let [turns, looks] =
+            MANY_PER_POLL.1.map(|one_in| (self.floods.by_target.len() / one_in).max(MANY_PER_POLL.0));
         self.take_looks(
-            most(self.floods.looks.len().div_ceil(POLLS).max(4 * FEWEST_PER_POLL)),
+            most(self.floods.looks.len().div_ceil(POLLS).clamp(4 * FEWEST_PER_POLL, looks)),
             windows,
             sources,
             &mut read,
         );
-        self.take_turns(most(self.per_poll), windows, sources, &mut read);
+        self.take_turns(most(self.per_poll.min(turns)), windows, sources, &mut read);
         read
     }
 

@@ -18,6 +18,9 @@ use super::mending::{Lacking, Mending};
 use super::{Read, Sources};
 use crate::window::Window;
 
+/// So many floods and their readings fit the processor's cache.
+const BATCH: usize = 1024;
+
 pub(super) struct Sheet<'a> {
     epoch: Epoch,
     window: &'a Window,
@@ -67,8 +70,13 @@ impl<'a> Sheet<'a> {
         self.customers.retain(|(name, _)| self.plan.home_of(name) == self.sources.shard);
     }
 
-    /// Reads some targets side by side, each with its flood taken out of the others.
     pub(super) fn add(&mut self, targets: &[IpNet], floods: &mut Floods) {
+        self.readings.reserve(targets.len());
+        targets.chunks(BATCH).for_each(|batch| self.add_batch(batch, floods));
+    }
+
+    /// Reads some targets side by side, each with its flood taken out of the others.
+    fn add_batch(&mut self, targets: &[IpNet], floods: &mut Floods) {
         let mut cells = Vec::from_iter(targets.iter().map(|target| (*target, None)));
         spread(&mut cells, 4 * TARGETS, |(target, cells)| *cells = self.cells(*target, floods));
         let lend = |(target, cells): (IpNet, Option<Cells>)| {

@@ -82,7 +82,7 @@ impl Replica {
                 .then_some(Evidence::Crossings { rules_version: self.rules_version, crossings });
             self.outputs.extend(evidence.map(Output::Evidence));
         }
-        if self.is_rationed {
+        if self.is_rationed || self.detector.is_taking_in_storm() {
             return;
         }
         let (readings, sources, windows, _) = self.for_reading(now);

@@ -6,15 +6,17 @@
 //!
 //! A target that finds no credit waits here and loses nothing, since the collectors keep its records. Rows take turns: every
 //! row's first target goes before any row's second. While credit is scarce, watches are *plain*, and bring no descriptions.
-//! `journal/admission.md` has the measurements.
+//! A host that has waited long enough for a proof starts with an [excerpt](super::excerpts), and in a storm most are made to.
+//! `journal/admission.md` and `journal/excerpts.md` have the measurements.
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::hash::BuildHasher;
 use std::net::IpAddr;
+use std::ops::Range;
 
-use floodwall_model::Time;
+use floodwall_model::{ClassSet, Time};
 use floodwall_wire::alarm::Signs;
 use foldhash::quality::FixedState;
 use foldhash::{HashMap, HashSet};
@@ -22,17 +24,32 @@ use ipnet::IpNet;
 use itertools::Itertools;
 
 use super::Detector;
+use super::excerpts::Excerpt;
 use super::repeat::FRESH_MS;
 use super::track::TRIAL_MS;
-use crate::{backfill_ms, bits_of};
+use crate::{backfill_ms, bits_of, is_host};
 
-/// So many hosts may be on their way at once. A row's first target may go until twice as many are.
+/// So many hosts may be on their way at once.
 const CREDIT: usize = 1024;
-/// In a storm, only as many may as have lately brought so many sums, which take a tenth of a second to file, and at least so many.
-const CREDIT_SUMS: (usize, usize) = (200_000, 32);
+/// While credit is scarce, as many may as have lately brought so many sums, which take under a tenth of a second to file.
+const CREDIT_SUMS: usize = 400_000;
+/// A watch itself costs as much as so many sums.
+const WATCH_SUMS: usize = 50;
+/// That credit stays within these bounds. A row's first target has the most, and the usual credit on top.
+const STORM_CREDIT: [usize; 2] = [32, 6000];
+/// More new targets than the usual credit within this time are a storm, which lasts for twice as long after.
+const STORM_MS: i64 = 500;
+/// In a storm, a row's targets are watched as soon as they can be until it has brought so many hosts.
+const PROMPT: u32 = 2;
+/// The others first wait this long, by when a flood at twice its limit has the samples for a proof. Excerpts end then.
+const RIPE_MS: i64 = 600;
+/// An excerpt that ended longer ago than this would be too old to start a rule.
+const USABLE_MS: i64 = FRESH_MS - 3000;
+/// A storm's victims come before the readings of blocked floods for no longer than this.
+const INTAKE_MS: i64 = 4000;
 /// A wider target's turn comes this many later for each host that its row has brought, since those may explain it.
 const WIDE_AFTER: u32 = 8;
-/// Credit is scarce while any target waits or twice the credit has gone within a second, and for this long after.
+/// Credit is scarce while any target waits, an excerpt is on trial or a storm brings more, and for this long after.
 const SCARCE_MS: i64 = 300;
 /// Meanwhile the signs of a host that is known to be warm are passed over, for up to this long at a time.
 const HUSH_MS: i64 = 4000;
@@ -45,12 +62,23 @@ const MOST_WAITING: usize = 1 << 18;
 /// So many plain watches get their descriptions at a time, with so long between.
 const MADE_UP: (usize, i64) = (500, 200);
 
+/// A target that waits for its turn.
+struct Wait {
+    /// Its sums are wanted from this time on.
+    since: Time,
+    /// When it was last found warm.
+    warm_at: Time,
+    /// `None` if it is to have no excerpt.
+    excerpt_end: Option<Time>,
+}
+
 #[derive(Default)]
 pub(super) struct Admission {
-    /// The time from which each one's sums are wanted, and when it was last found warm.
-    waiting: HashMap<IpNet, (Time, Time)>,
-    /// The same targets, by how many of their row came before them, and then by when they came.
+    waiting: HashMap<IpNet, Wait>,
+    /// Their turns, by how many of their row came before them, and then by when they came. Some may wait no longer.
     queue: BinaryHeap<Reverse<(u32, Time, IpNet)>>,
+    /// The turns that have yet to join those.
+    ripening: VecDeque<(u32, Time, IpNet)>,
     /// How many hosts and wider targets each row has lately brought, and when it brought the last.
     rows: HashMap<IpNet, ([u32; 2], Time)>,
     tidied_at: Time,
@@ -58,8 +86,10 @@ pub(super) struct Admission {
     /// Meanwhile, the sums that backfills have lately brought, and the credit that has come back.
     pub(super) backfilled: usize,
     repaid: usize,
-    /// How many targets have been admitted since some time, which is at most a second ago.
-    admitted: (usize, Time),
+    /// How many new targets have come since some recent time.
+    applied: (usize, Time),
+    /// The latest one.
+    storm: Range<Time>,
     /// The hashes of the hosts whose signs are passed over, and since when the first has been.
     hushed: (HashSet<u64>, Time),
 }
@@ -87,27 +117,60 @@ impl Admission {
 impl Detector {
     /// Has a warm target of some row watched from `since` on, at once or in its turn.
     pub(super) fn apply(&mut self, target: IpNet, row: IpNet, since: Time) {
-        if self.watchlist.is_scarce && target.prefix_len() == target.max_prefix_len() {
-            self.admission.hushed.0.insert(hash_of(target.addr()));
-        }
+        self.hush(target);
         if self.tree.track(target).is_some() {
             return self.watch_from(target, since);
         }
-        let (now, has_credit) = (self.now, self.has_credit_for(1));
-        let Admission { waiting, queue, rows, .. } = &mut self.admission;
-        if let Some(times) = waiting.get_mut(&target) {
-            return *times = (since.min(times.0), now);
+        let now = self.now;
+        if let Some(wait) = self.admission.waiting.get_mut(&target) {
+            return (wait.since, wait.warm_at) = (since.min(wait.since), now);
         }
-        let (is_wide, (counts, last)) =
-            (target.prefix_len() < target.max_prefix_len(), rows.entry(row).or_default());
+        self.count_applicant();
+        let has_credit = self.has_credit_for(1);
+        let Admission { waiting, queue, ripening, rows, storm, .. } = &mut self.admission;
+        let (is_wide, (counts, last)) = (!is_host(target), rows.entry(row).or_default());
         let rank =
             if is_wide { counts[0].saturating_mul(WIDE_AFTER).saturating_add(counts[1]) } else { counts[0] };
+        let is_in_storm = storm.contains(&now) && counts[0] >= PROMPT;
         (counts[usize::from(is_wide)], *last) = (counts[usize::from(is_wide)].saturating_add(1), now);
-        if has_credit && queue.is_empty() {
-            self.admit(target, since);
-        } else if queue.len() < MOST_WAITING || rank == 0 {
-            waiting.insert(target, (since, now));
-            queue.push(Reverse((rank, now, target)));
+        if has_credit && queue.is_empty() && !is_in_storm {
+            self.watch_target(target);
+            self.watch_from(target, since);
+        } else if queue.len() + ripening.len() < MOST_WAITING || rank == 0 {
+            let excerpt_end = (!is_wide).then(|| now.plus_ms(RIPE_MS));
+            waiting.insert(target, Wait { since, warm_at: now, excerpt_end });
+            match is_in_storm {
+                true => ripening.push_back((rank, now, target)),
+                false => queue.push(Reverse((rank, now, target))),
+            }
+        }
+    }
+
+    /// The same for a host whose excerpt has proved nothing.
+    pub(super) fn apply_again(&mut self, host: IpNet, since: Time) {
+        self.admission.waiting.insert(host, Wait { since, warm_at: self.now, excerpt_end: None });
+        self.admission.queue.push(Reverse((PROMPT, self.now, host)));
+    }
+
+    /// A host has an excerpt from `since` on, in its turn or out of it.
+    pub(super) fn end_wait(&mut self, host: IpNet, since: Time) {
+        self.hush(host);
+        let wait = self.admission.waiting.remove(&host);
+        self.watch_from(host, wait.map_or(since, |wait| wait.since));
+    }
+
+    fn hush(&mut self, target: IpNet) {
+        if self.watchlist.is_scarce && is_host(target) {
+            self.admission.hushed.0.insert(hash_of(target.addr()));
+        }
+    }
+
+    fn count_applicant(&mut self) {
+        let (now, Admission { applied, storm, scarce_until, .. }) = (self.now, &mut self.admission);
+        *applied = if now.ms_since(applied.1) < STORM_MS { (applied.0 + 1, applied.1) } else { (1, now) };
+        if applied.0 > CREDIT {
+            *storm = (if storm.contains(&now) { storm.start } else { now })..now.plus_ms(2 * STORM_MS);
+            (*scarce_until, self.watchlist.is_scarce) = (now.plus_ms(SCARCE_MS), true);
         }
     }
 
@@ -116,21 +179,23 @@ impl Detector {
         let now = self.now;
         self.admission.repaid +=
             self.watchlist.take_credit_back(|number| self.collectors.have_most_answered(number, now));
-        if self.waiting() > 0 {
+        if self.waiting() > 0 || !self.trials.is_empty() {
             self.admission.scarce_until = now.plus_ms(SCARCE_MS);
         }
         self.watchlist.is_scarce = now < self.admission.scarce_until;
-        if self.admission.hushed.0.is_empty() || now.ms_since(self.admission.hushed.1) >= HUSH_MS {
-            self.admission.hushed = (HashSet::default(), now);
+        let Admission { hushed, queue, ripening, .. } = &mut self.admission;
+        if hushed.0.is_empty() || now.ms_since(hushed.1) >= HUSH_MS {
+            *hushed = (HashSet::default(), now);
+        }
+        while let Some(ripe) = ripening.pop_front_if(|(_, came, _)| now.ms_since(*came) >= RIPE_MS) {
+            queue.push(Reverse(ripe));
         }
         while let Some(Reverse((rank, _, target))) = self.admission.queue.peek().copied()
             && self.has_credit_for(rank)
         {
             self.admission.queue.pop();
-            let (since, warm_at) = self.admission.waiting.remove(&target).expect("it was queued");
-            if now.ms_since(warm_at) < FRESH_MS {
-                self.admit(target, since);
-            }
+            let wait = self.admission.waiting.remove(&target);
+            wait.into_iter().for_each(|wait| self.admit(target, wait));
         }
         if now.ms_since(self.admission.tidied_at) >= MADE_UP.1 {
             self.admission.tidied_at = now;
@@ -140,30 +205,37 @@ impl Detector {
 
     fn has_credit_for(&self, rank: u32) -> bool {
         let Admission { backfilled, repaid, .. } = self.admission;
-        let credit = (CREDIT_SUMS.0 * repaid).checked_div(backfilled).filter(|_| self.watchlist.is_scarce);
-        let credit = credit.unwrap_or(CREDIT).clamp(CREDIT_SUMS.1, CREDIT);
+        let credit = (CREDIT_SUMS * repaid).checked_div(backfilled + WATCH_SUMS * repaid);
+        let credit = credit.filter(|_| self.watchlist.is_scarce).unwrap_or(CREDIT);
+        let credit = credit.clamp(STORM_CREDIT[0], STORM_CREDIT[1]);
         match rank {
-            0 => self.watchlist.credit_out() < 2 * CREDIT,
+            0 => self.watchlist.credit_out() < STORM_CREDIT[1] + CREDIT,
             _ => self.watchlist.credit_out() < credit && self.watchlist.len() < MOST_WATCHED,
         }
     }
 
-    fn admit(&mut self, target: IpNet, since: Time) {
-        let (count, from) = self.admission.admitted;
-        self.admission.admitted =
-            if self.now.ms_since(from) < 1000 { (count + 1, from) } else { (1, self.now) };
-        if self.admission.admitted.0 > 2 * CREDIT {
-            (self.admission.scarce_until, self.watchlist.is_scarce) = (self.now.plus_ms(SCARCE_MS), true);
+    fn admit(&mut self, target: IpNet, Wait { since, warm_at, excerpt_end }: Wait) {
+        let (now, is_new) = (self.now, self.tree.track(target).is_none());
+        if is_new && now.ms_since(warm_at) >= FRESH_MS {
+            return;
+        }
+        if let Some(end) = excerpt_end.filter(|end| is_new && (0..USABLE_MS).contains(&now.ms_since(*end))) {
+            return self.ask_for_excerpt(target, since..end);
         }
         self.watch_target(target);
         self.watch_from(target, since);
+        if self.resume(target, ClassSet::NONE) {
+            self.watchlist.take_credit(target);
+        }
     }
 
     fn watch_from(&mut self, target: IpNet, since: Time) {
         let Some(track) = self.tree.track(target) else { return };
         let hush_ms = if self.admission.hushed.0.is_empty() { 0 } else { HUSH_MS };
         track.warm_until = track.warm_until.max(self.now.plus_ms(TRIAL_MS + hush_ms));
-        if since < track.since {
+        if let Some(Excerpt::Alone(wanted_from)) = &mut track.excerpt {
+            *wanted_from = since.min(*wanted_from);
+        } else if since < track.since {
             track.since = since.min(self.now.plus_ms(-backfill_ms(target)));
             self.watchlist.ask(target, since);
             track.asked = (self.watchlist.number(), self.now);
@@ -187,6 +259,11 @@ impl Detector {
 
     /// How many warm targets wait to be watched.
     pub fn waiting(&self) -> usize {
-        self.admission.queue.len()
+        self.admission.waiting.len()
+    }
+
+    /// Whether a storm has only just begun, and its victims need the time that blocked floods would take.
+    pub fn is_taking_in_storm(&self) -> bool {
+        self.watchlist.is_scarce && self.now.ms_since(self.admission.storm.start) < INTAKE_MS
     }
 }

@@ -4,7 +4,9 @@
 //! batch before the next, and a large one is divided among threads: first by piece, and then by node.
 
 use floodwall_model::{Row, Time};
+use floodwall_wire::alarm::TOTAL_SLICES;
 use ipnet::IpNet;
+use prefetch_index::prefetch_index;
 
 use super::Detector;
 use super::series::Piece;
@@ -12,6 +14,9 @@ use super::track::{Test, Track};
 use super::tree::{Node, wider};
 use crate::crew::{SUMS, parts, spread};
 use crate::is_wide;
+
+/// The end of a log is fetched so many pieces ahead, and its node twice as many.
+const AHEAD: usize = 6;
 
 /// What a piece's alarm says of it.
 #[derive(Clone, Copy, Default)]
@@ -47,6 +52,13 @@ impl Arrival {
         self.piece.source == Piece::TOTAL
     }
 
+    /// Whether it may be of the seconds after an excerpt. A stale alarm does not mark those as lacking, so it must be logged.
+    fn may_follow_excerpt(&self, track: &Track) -> bool {
+        let is_past =
+            if self.is_total() { i64::from(self.piece.lag) > TOTAL_SLICES + 1 } else { self.is_backfill };
+        is_past && track.excerpt.is_some() && !self.terms.is_doubled
+    }
+
     /// Returns when a track must be judged, and whether the piece is no part of any wider target's traffic.
     #[inline]
     fn note(&self, track: &mut Track, now: Time) -> (Option<Time>, bool) {
@@ -58,9 +70,9 @@ impl Arrival {
 
 /// Some nodes, and what is for them.
 struct Shelf<'a> {
-    first: usize,
     nodes: &'a mut indexmap::map::Slice<IpNet, Node>,
-    arrivals: Vec<&'a Arrival>,
+    /// Each with the place of its node among those.
+    arrivals: Vec<(usize, &'a Arrival)>,
     /// The tracks that have become due, and when.
     due: Vec<(Time, IpNet)>,
     /// The arrivals that wider targets must hear of.
@@ -68,11 +80,24 @@ struct Shelf<'a> {
 }
 
 impl Shelf<'_> {
+    #[inline]
+    fn prefetch_after(&self, nth: usize) {
+        if let Some(&(place, arrival)) = self.arrivals.get(nth + 2 * AHEAD) {
+            (0..2).for_each(|end| prefetch_index(std::slice::from_ref(arrival), end));
+            prefetch_index(std::slice::from_ref(&self.nodes[place].log), 0);
+            prefetch_index(std::slice::from_ref(&self.nodes[place].has_wider), 0);
+            self.nodes[place].track.iter().for_each(Track::prefetch);
+        }
+        if let Some((place, _)) = self.arrivals.get(nth + AHEAD) {
+            self.nodes[*place].log.prefetch_end();
+        }
+    }
+
     fn file(&mut self, now: Time) {
-        for arrival in &self.arrivals {
-            let place = arrival.place.and_then(|place| self.nodes.get_index_mut(place - self.first));
-            let (prefix, node) = place.expect("it is for this shelf");
-            if arrival.is_logged {
+        for (nth, (place, arrival)) in self.arrivals.iter().enumerate() {
+            self.prefetch_after(nth);
+            let (prefix, node) = self.nodes.get_index_mut(*place).expect("it is for this shelf");
+            if arrival.is_logged || node.track.as_ref().is_some_and(|it| arrival.may_follow_excerpt(it)) {
                 node.log.push(arrival.piece);
             }
             let (due, is_covered) = node.track.as_mut().map_or((None, false), |it| arrival.note(it, now));
@@ -101,19 +126,12 @@ impl Detector {
         let (now, each) = (self.now, self.tree.nodes.len().div_ceil(parts(arrivals.len(), SUMS)).max(1));
         let (mut shelves, mut nodes) = (Vec::new(), self.tree.nodes.as_mut_slice());
         while !nodes.is_empty() {
-            let (first, own) = (shelves.len() * each, each.min(nodes.len()));
-            let (own, others) = nodes.split_at_mut(own);
-            shelves.push(Shelf {
-                first,
-                nodes: own,
-                arrivals: Vec::new(),
-                due: Vec::new(),
-                rest: Vec::new(),
-            });
+            let (own, others) = nodes.split_at_mut(each.min(nodes.len()));
+            shelves.push(Shelf { nodes: own, arrivals: Vec::new(), due: Vec::new(), rest: Vec::new() });
             nodes = others;
         }
         for (arrival, place) in arrivals.iter().filter_map(|it| Some((it, it.place?))) {
-            shelves[place / each].arrivals.push(arrival);
+            shelves[place / each].arrivals.push((place % each, arrival));
         }
         spread(&mut shelves, 1, |shelf| shelf.file(now));
         shelves
@@ -136,7 +154,7 @@ impl Detector {
     fn direct(&self, arrival: &mut Arrival, place: usize) {
         let (is_total, tag) = (arrival.is_total(), &mut arrival.piece.share.tag);
         // What has got past a rule's earlier matches need not get past its present ones.
-        if !is_total && arrival.terms.marked_by < self.tree.nodes[place].marked_from {
+        if !is_total && tag.passes() && arrival.terms.marked_by < self.tree.nodes[place].marked_from {
             *tag = tag.marked(false, tag.is_hit());
         }
         // A replica that is behind logs nothing of the floods that it has proved.

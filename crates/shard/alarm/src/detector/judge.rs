@@ -174,9 +174,17 @@ impl Detector {
             (true, Ground::Open(_)) => choose(&self.gather(case, covered, onset), ground),
             (false, _) => Decision::Wait,
         };
-        let Decision::Match(choice, rest) = decision else {
-            hearing.track.waits_since[test as usize] = Some(proved_at);
-            return finding;
+        let (choice, rest) = match decision {
+            // However old a flood is, nothing is guessed while the collectors hold more of it.
+            Decision::Match(choice, rest)
+                if choice.taken.is_plain() || !self.has_only_excerpt(case.track) =>
+            {
+                (choice, rest)
+            }
+            _ => {
+                hearing.track.waits_since[test as usize] = Some(proved_at);
+                return finding;
+            }
         };
         let classes = choice.taken.classes | covered.as_matched();
         let is_leak = proof.is_some() && whole != covered && classes == covered.as_matched();

@@ -19,7 +19,7 @@ const AHEAD: Slice = (FURTHEST_AHEAD_MS / SLICE_MS) as Slice;
 /// blocked, and their rules are held for as long as their readings lack anything.
 const STALE_MS: i64 = 250;
 /// A replica that is pressed files several alarms at once, up to about so many sums, since few alone are worth sharing out.
-const FILED_TOGETHER: usize = 16_384;
+const FILED_TOGETHER: usize = 32_768;
 
 impl Detector {
     /// `answered` is the number of this replica's watch that the alarm answers, if it does.
@@ -31,6 +31,7 @@ impl Detector {
         if self.is_skipping && self.collectors.gives_up(collector, self.now) {
             return;
         }
+        self.adopt_excerpts(&alarm.excerpted);
         self.add_or_postpone_signs(collector, alarm);
         self.add_spare_signs(collector, alarm);
         let is_doubled = self.spares.is_doubled(collector, alarm.read_at);

@@ -9,6 +9,7 @@ mod choice;
 mod collectors;
 mod copies;
 mod customers;
+mod excerpts;
 mod filing;
 mod folding;
 mod gather;
@@ -96,6 +97,7 @@ pub struct Detector {
     warmth: Warmth,
     carriers: Carriers,
     admission: admission::Admission,
+    trials: excerpts::Trials,
     watchlist: Watchlist,
     tree: Tree,
     agenda: Agenda,
@@ -144,6 +146,7 @@ impl Detector {
             now,
             collectors: Collectors::new(now),
             admission: Default::default(),
+            trials: VecDeque::new(),
             watchlist: Watchlist::default(),
             agenda: Agenda::default(),
             described: Default::default(),
@@ -277,7 +280,7 @@ impl Detector {
 
     fn watch_target(&mut self, target: IpNet) {
         if let Some(id) = self.plan.customers.covering(target) {
-            self.watch(target, id);
+            self.start_track(target, id, |watchlist| watchlist.add(target));
         }
     }
 
@@ -295,16 +298,16 @@ impl Detector {
         }
     }
 
-    /// Starts to track a host, a subnet or a row, unless it is tracked already.
+    /// Starts to track a host, a subnet or a row, unless it is tracked already. `enter` puts it on the watchlist.
     #[cold]
-    fn watch(&mut self, target: IpNet, id: RowId) {
+    fn start_track(&mut self, target: IpNet, id: RowId, enter: impl FnOnce(&mut Watchlist)) {
         let row = self.plan.customers.row(id);
         let Some(level) = level_of(row, target) else { return };
         let matched = self.tree.rules.get(&target).copied().unwrap_or_default().as_matched();
         let is_trusted = self.takes_rule_on_trust(target);
         let node = self.tree.promote(target, row);
         if node.track.is_none() {
-            self.watchlist.add(target);
+            enter(&mut self.watchlist);
             let scale = Scale::new(row.limit(target), &[]);
             let mut track = Track::new(level, matched, scale, self.watchlist.number(), self.now);
             track.is_quiet &= !is_trusted;
@@ -369,6 +372,7 @@ impl Detector {
         self.fit(&mut found);
         self.judge_customers(&mut found);
         self.add_postponed_signs();
+        self.end_trials();
         self.admit_waiting();
         if self.now.ms_since(self.aged_at) >= AGE_MS {
             self.aged_at = self.now;

@@ -58,6 +58,11 @@ impl Spares {
         !self.doubled.contains(&now) || (have_begun && now.ms_since(self.doubled.start) < HANDOVER_MS)
     }
 
+    /// Whether no record since some time can be in two collectors' totals.
+    pub(super) fn have_held_since(&self, since: Time) -> bool {
+        self.doubled.end <= since
+    }
+
     pub(super) fn is_doubled(&mut self, collector: CollectorId, read_at: Time) -> bool {
         let held = self.of(collector);
         read_at < held.doubled_until.max(*held.unasked_until.get_or_insert(read_at.plus_ms(TOTAL_MS)))

@@ -16,7 +16,7 @@ use super::tree::Node;
 use crate::{SECOND, is_wide};
 
 /// With more unanswered proofs than this, a proved flood goes as totals until its proof is stale, and is then proved anew.
-/// So does one whose watch is plain.
+/// So does one whose watch is plain, or began with an excerpt.
 const STORM: usize = 2000;
 /// A flood with this many recent sums goes as totals at once, even if they are to be refused.
 const HEAVY: usize = 5000;
@@ -47,9 +47,14 @@ impl Detector {
         let may = has_totals && is_allowed && (target == target.addr().into() || holds_no_other());
         let track = self.tree.track(target).filter(|track| may && !track.is_quiet);
         let is_storm = self.repeats.len() > STORM || self.watchlist.is_plain(target);
-        let classes = |track: &mut Track| if is_storm { track.covered(Test::Chosen) } else { track.matched };
+        let classes = |track: &mut Track| {
+            if is_storm || track.excerpt.is_some() { track.covered(Test::Chosen) } else { track.matched }
+        };
         let (classes, present) = (track.map_or(ClassSet::NONE, classes), self.slice(self.now));
         self.watchlist.total(target, if is_carpet { ClassSet::NONE } else { classes });
+        if self.tree.track(target).is_some_and(|track| !track.covered(Test::Chosen).is_empty()) {
+            self.resume(target, classes);
+        }
         if let Some(node) = self.tree.nodes.get_mut(&target) {
             if is_heavy {
                 self.watchlist.hurry(target);
@@ -66,7 +71,7 @@ impl Detector {
     /// Whether a host's new rule is taken to answer a flood that a sibling has proved. Collectors send totals only once every
     /// replica asks, so one that is behind must not wait for a proof of its own.
     pub(super) fn takes_rule_on_trust(&self, target: IpNet) -> bool {
-        (self.is_behind || self.waiting() > 0) && target.prefix_len() == target.max_prefix_len()
+        (self.is_behind || self.watchlist.is_scarce) && target.prefix_len() == target.max_prefix_len()
     }
 
     pub(super) fn review_muting(&mut self) {
@@ -78,12 +83,14 @@ impl Detector {
         }
     }
 
-    /// Whether a second of a target may lack some traffic that came only in a muted flood's totals.
+    /// Whether a second of a target may lack some traffic that came only in a muted flood's totals, or that lay beyond its excerpt.
     pub fn is_muted(&self, target: IpNet, epoch: Epoch) -> bool {
         let start = self.slice(Time::start_of(epoch));
         let overlaps = |muted: &Range<Slice>| muted.start < start + SECOND && start < muted.end;
         let is_lacking = self.spares.lacking.overlaps(&(start..start + SECOND));
         let is_muted = |node: &Node| overlaps(&node.muted) || (is_lacking && start < node.totalled.1);
-        (is_lacking || start < self.tree.muted_until) && self.tree.inside(target).any(is_muted)
+        let track = self.tree.nodes.get(&target).and_then(|node| node.track.as_ref());
+        track.is_some_and(|track| self.lacks_rest(track))
+            || ((is_lacking || start < self.tree.muted_until) && self.tree.inside(target).any(is_muted))
     }
 }

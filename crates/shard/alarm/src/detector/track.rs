@@ -7,9 +7,11 @@
 use floodwall_model::{Class, ClassLimit, ClassSet, Crossing, Level, Limit, Row, Time, Volume, chance};
 use floodwall_wire::alarm::Tag;
 use ipnet::IpNet;
+use prefetch_index::prefetch_index;
 
 use super::bucket::{Bucket, Shape};
 use super::choice::Choice;
+use super::excerpts::Excerpt;
 use super::log::HORIZON;
 use super::matches::Unfitted;
 use super::proof::Verdict;
@@ -92,6 +94,8 @@ pub(super) struct Track {
     pub(super) asked: (u32, Time),
     /// Its sums have been asked for from this time on.
     pub(super) since: Time,
+    /// Set if they began with one.
+    pub(super) excerpt: Option<Excerpt>,
     /// When the last of its backfill came.
     pub(super) filled_at: Time,
     pub(super) warm_until: Time,
@@ -127,6 +131,7 @@ impl Track {
             loud_at: now,
             asked: (watch, now),
             since: Time(i64::MAX),
+            excerpt: None,
             filled_at: now,
             warm_until: now.plus_ms(TRIAL_MS),
             scale,
@@ -169,6 +174,19 @@ impl Track {
     /// The choice of its last flood's classes, while that is open.
     pub(super) fn choosing(&self, test: Test, now: Time) -> Option<&(Choice, Time)> {
         self.choices[test as usize].as_deref().filter(|(_, at)| now.ms_since(*at) <= OPEN_MS)
+    }
+
+    /// Starts to fetch what [`Self::add`] will touch.
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        fn fetch<T>(field: &T) {
+            prefetch_index(std::slice::from_ref(field), 0);
+        }
+        fetch(&self.scale);
+        fetch(&self.loudness);
+        fetch(&self.headroom);
+        fetch(&self.judged_at);
+        fetch(&self.due);
     }
 
     /// Notes a new piece. Returns when the target must be judged, if it must.

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
 use floodwall_model::{ClassSet, Level, Plan, Row, Time, subnet_of};
@@ -20,6 +21,7 @@ use super::copies::Copies;
 use super::log::Log;
 use super::series::{Piece, Share, Slice};
 use super::track::{Test, Track};
+use crate::is_host;
 use crate::ruling::Ruling;
 use crate::scale::Scale;
 
@@ -48,6 +50,8 @@ pub(super) struct Node {
 #[derive(Default)]
 pub(super) struct Tree {
     pub(super) nodes: IndexMap<IpNet, Node, RandomState>,
+    /// Their places. A search of `nodes` would fetch a part of the node, which another thread is about to write.
+    places: HashMap<IpNet, u32>,
     order: BTreeSet<IpNet>,
     /// Those that have been tracked, which in a wide row are few of all.
     promoted: BTreeSet<IpNet>,
@@ -78,6 +82,12 @@ pub(super) fn wider(prefix: IpNet, row: IpNet) -> impl Iterator<Item = IpNet> {
     subnet.into_iter().chain([row]).filter(move |target| target.prefix_len() < prefix.prefix_len())
 }
 
+/// The members of a set that lie inside a target, and are not the target.
+fn narrower(set: &BTreeSet<IpNet>, target: IpNet) -> impl Iterator<Item = IpNet> {
+    let after = (!is_host(target)).then(|| set.range((Excluded(target), Unbounded)));
+    after.into_iter().flatten().copied().take_while(move |prefix| target.contains(prefix))
+}
+
 impl Tree {
     pub(super) fn new(plan: &Plan) -> Self {
         let mut tree = Self::default();
@@ -96,6 +106,7 @@ impl Tree {
     /// The place of a prefix's node, which is made if need be.
     fn place(&mut self, prefix: IpNet, row: &Row) -> usize {
         self.nodes.get_index_of(&prefix).unwrap_or_else(|| {
+            self.places.insert(prefix, self.nodes.len() as u32);
             self.order.insert(prefix);
             self.new.push(prefix);
             let has_wider = wider(prefix, row.prefix).any(|target| self.track(target).is_some());
@@ -117,12 +128,10 @@ impl Tree {
         })
     }
 
-    /// The place of a target's node. It starts to fetch what a new piece will touch there.
+    /// The place of a target's node.
     #[inline]
     pub(super) fn find(&self, target: IpNet) -> Option<usize> {
-        let (place, _, node) = self.nodes.get_full(&target)?;
-        node.log.prefetch_end();
-        Some(place)
+        self.places.get(&target).map(|place| *place as usize)
     }
 
     /// The place of the node for the pieces of a host that has none.
@@ -170,8 +179,7 @@ impl Tree {
                 );
             }
         }
-        let inside = self.order.range(target..).take_while(|prefix| target.contains(*prefix));
-        inside.filter(|prefix| **prefix != target).for_each(|prefix| self.nodes[prefix].has_wider = true);
+        narrower(&self.order, target).for_each(|prefix| self.nodes[&prefix].has_wider = true);
         let place = self.place(target, row);
         self.promoted.insert(target);
         let node = &mut self.nodes[place];
@@ -187,7 +195,9 @@ impl Tree {
     }
 
     pub(super) fn remove(&mut self, prefix: IpNet) {
-        self.nodes.swap_remove(&prefix);
+        let Some(place) = self.places.remove(&prefix) else { return };
+        self.nodes.swap_remove_index(place as usize);
+        self.places.extend(self.nodes.get_index(place as usize).map(|(moved, _)| (*moved, place)));
         self.order.remove(&prefix);
         self.promoted.remove(&prefix);
     }
@@ -197,15 +207,12 @@ impl Tree {
     }
 
     pub(super) fn inside(&self, target: IpNet) -> impl Iterator<Item = &Node> {
-        self.order
-            .range(target..)
-            .take_while(move |prefix| target.contains(*prefix))
-            .map(|prefix| &self.nodes[prefix])
+        [target].into_iter().chain(narrower(&self.order, target)).filter_map(|prefix| self.nodes.get(&prefix))
     }
 
     /// The prefixes whose logs can hold a target's traffic.
     fn logs(&self, target: IpNet, row: &Row) -> impl Iterator<Item = (IpNet, &Node)> {
-        let inside = self.order.range(target..).take_while(move |prefix| target.contains(*prefix)).copied();
+        let inside = [target].into_iter().chain(narrower(&self.order, target));
         let nodes = Self::around(target, row).chain(inside).filter_map(|it| Some((it, self.nodes.get(&it)?)));
         let row = row.prefix;
         nodes.filter(move |(_, node)| node.row == row)
@@ -237,9 +244,8 @@ impl Tree {
 
     /// The narrower targets that are tracked.
     pub(super) fn tracks_inside(&self, target: IpNet) -> impl Iterator<Item = (IpNet, &Track)> {
-        let narrower = self.promoted.range(target..).take_while(move |prefix| target.contains(*prefix));
-        (narrower.filter(move |prefix| **prefix != target))
-            .filter_map(|prefix| Some((*prefix, self.nodes[prefix].track.as_ref()?)))
+        narrower(&self.promoted, target)
+            .filter_map(|prefix| Some((prefix, self.nodes[&prefix].track.as_ref()?)))
     }
 
     /// What the narrower rules in force match, and the never-block ranges.
@@ -257,7 +263,7 @@ impl Tree {
 
     /// A target's rule has other matches, which may hit what has been marked as passing.
     pub(super) fn unmark(&mut self, target: IpNet, row: &Row) {
-        let inside = self.order.range(target..).take_while(|prefix| target.contains(*prefix)).copied();
+        let inside = [target].into_iter().chain(narrower(&self.order, target));
         // A tracked host has taken its recent pieces from the logs around it, and gets all that come.
         let is_alone = target.prefix_len() == target.max_prefix_len() && self.nodes.contains_key(&target);
         for prefix in Self::around(target, row).filter(|_| !is_alone).chain(inside) {
@@ -319,9 +325,8 @@ impl Tree {
         target: IpNet,
         now: Time,
     ) -> impl Iterator<Item = (Time, impl Iterator<Item = &Piece>)> {
-        let narrower = self.promoted.range(target..).take_while(move |prefix| target.contains(*prefix));
-        narrower.filter(move |prefix| **prefix != target).filter_map(move |prefix| {
-            let Node { track, log, .. } = &self.nodes[prefix];
+        narrower(&self.promoted, target).filter_map(move |prefix| {
+            let Node { track, log, .. } = &self.nodes[&prefix];
             let (_, at) = track.as_ref()?.choosing(Test::Chosen, now)?;
             Some((*at, self.copies.once(log.recent())))
         })

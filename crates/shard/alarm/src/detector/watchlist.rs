@@ -1,12 +1,16 @@
 //! What a replica has asked the collectors to watch, to describe and to send as totals.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use floodwall_model::{ClassSet, Time};
 use floodwall_wire::alarm::Watch;
+use foldhash::HashMap;
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
+use itertools::Itertools;
 
 use super::warmth::LATENESS_MS;
+use crate::is_host;
 
 /// The most watches that bring descriptions. Fitting matches to more floods would hold up their blocks.
 const MOST_DESCRIBED: usize = 6000;
@@ -30,11 +34,13 @@ const USUAL_BACKFILL: Time = Time(i64::MAX);
 #[derive(Default)]
 pub(super) struct Watchlist {
     /// How many reasons there are for each.
-    wanted: BTreeMap<IpNet, u8>,
+    wanted: HashMap<IpNet, u8>,
     /// Those that were added or removed since the last request, with the time from which their sums are wanted.
     changed: BTreeMap<IpNet, Time>,
-    totalled: BTreeMap<IpNet, ClassSet>,
+    totalled: HashMap<IpNet, ClassSet>,
     retotalled: BTreeSet<IpNet>,
+    totalled_past: Vec<(IpNet, ClassSet)>,
+    excerpts: Vec<(IpNet, Range<Time>)>,
     undescribed: Vec<IpNet>,
     /// The wanted prefixes that bring no descriptions.
     plain: BTreeSet<IpNet>,
@@ -62,12 +68,34 @@ impl Watchlist {
         *reasons += 1;
         if *reasons == 1 {
             self.ask(prefix, USUAL_BACKFILL);
-            let taken = if prefix.prefix_len() == prefix.max_prefix_len() { 1 } else { WIDE_CREDIT };
-            self.credit = self.credit.map(|credit| credit + if self.is_everything { 0 } else { taken });
+            self.take_credit(prefix);
             if !self.has_room_to_describe(0) {
                 self.plain.insert(prefix);
             }
         }
+    }
+
+    /// The same for a plain watch that is to be [asked for](Self::ask) later.
+    pub(super) fn add_unasked(&mut self, prefix: IpNet) {
+        let reasons = self.wanted.entry(prefix).or_default();
+        *reasons += 1;
+        self.plain.extend((*reasons == 1).then_some(prefix));
+    }
+
+    pub(super) fn ask_for_excerpt(&mut self, host: IpNet, arrivals: Range<Time>) {
+        self.excerpts.push((host, arrivals));
+        self.take_credit(host);
+        self.is_urgent = true;
+    }
+
+    /// Totals will do for some classes of the backfill that has just been asked for.
+    pub(super) fn total_past(&mut self, host: IpNet, classes: ClassSet) {
+        self.totalled_past.extend((!self.is_everything).then_some((host, classes)));
+    }
+
+    pub(super) fn take_credit(&mut self, prefix: IpNet) {
+        let taken = if is_host(prefix) { 1 } else { WIDE_CREDIT };
+        self.credit = self.credit.map(|credit| credit + if self.is_everything { 0 } else { taken });
     }
 
     pub(super) fn credit_out(&self) -> usize {
@@ -169,17 +197,16 @@ impl Watchlist {
     pub(super) fn whole(&self) -> Watch {
         let start: Vec<IpNet> = match self.is_everything {
             true => vec![Ipv4Net::default().into(), Ipv6Net::default().into()],
-            false => self.wanted.keys().copied().collect(),
+            false => self.wanted.keys().copied().sorted_unstable().collect(),
         };
         Watch {
             number: self.number,
             replaces: true,
             start: start.into_iter().map(|prefix| (prefix, USUAL_BACKFILL)).collect(),
             plain: self.plain().filter(|_| !self.is_everything).collect(),
-            stop: Vec::new(),
-            describe: Vec::new(),
-            totalled: self.totalled.clone().into_iter().collect(),
+            totalled: self.totalled.clone().into_iter().sorted_unstable_by_key(|(it, _)| *it).collect(),
             late_seconds: self.late_seconds(),
+            ..Watch::default()
         }
     }
 
@@ -210,6 +237,8 @@ impl Watchlist {
         let totalled = totalled
             .map(|target| (target, self.totalled.get(&target).copied().unwrap_or_default()))
             .collect();
+        let (totalled_past, excerpts) =
+            (std::mem::take(&mut self.totalled_past), std::mem::take(&mut self.excerpts));
         Some(if switches {
             self.whole()
         } else {
@@ -219,6 +248,8 @@ impl Watchlist {
                 replaces: false,
                 plain: start.iter().map(|(prefix, _)| *prefix).filter(|it| self.is_plain(*it)).collect(),
                 start,
+                totalled_past,
+                excerpts,
                 stop,
                 totalled,
                 describe,

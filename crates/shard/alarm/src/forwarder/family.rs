@@ -1,10 +1,12 @@
 //! Parts one address family's records into those that are watched, which go as exact sums, and those that are kept.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use floodwall_model::{Shape, Time};
 use floodwall_wire::alarm::Sum;
+use foldhash::HashMap;
 use ipnet::IpNet;
 
 use super::address::Address;
@@ -141,6 +143,7 @@ impl<A: Address> Family<A> {
     /// Starts to watch the new prefixes, and sums what has been kept of each one's traffic since its time.
     pub(super) fn end_tick(&mut self, tick: &Tick, watched: &Watched, out: &mut Outgoing) {
         self.recent.end_tick(tick);
+        self.take_excerpts(tick, watched, out);
         // By whether they are wide, and whether they reach further back than is usual.
         let mut kinds = BTreeMap::<_, (Vec<IpNet>, Time)>::new();
         for (prefix, since) in watched.new.iter().filter(|(prefix, _)| A::first_of(**prefix).is_some()) {
@@ -155,15 +158,40 @@ impl<A: Address> Family<A> {
             self.refilter(watched);
         }
         for ((usual_ms, _), (prefixes, since)) in kinds {
-            let usual = Duration::from_millis(usual_ms as u64);
-            let reaches = |then: &Tick| tick.running - then.running < usual || then.read_at >= since;
             let add = |record: &Record<A>, origin: DatagramOrigin| {
-                if let Ok(age) = (slice_of(tick.read_at) - origin.arrived).try_into() {
-                    self.backfills.add(record, out.run(DatagramOrigin { arrived: 0, ..origin }, true), age);
+                let host: IpAddr = record.host.into();
+                match watched.totalled_past.get(&host.into()) {
+                    Some(classes) if record.tag.is_answered_by(*classes) => {
+                        self.totals.add_past(record, &origin)
+                    }
+                    _ => backfill(&mut self.backfills, (record, origin), tick, out),
                 }
             };
-            self.recent.take(&prefixes, reaches, add);
+            self.recent.take(&prefixes, |then| reaches(tick, (usual_ms, since), then), |_, _| true, add);
         }
+    }
+
+    fn take_excerpts(&mut self, tick: &Tick, watched: &Watched, out: &mut Outgoing) {
+        let own = watched.excerpts.iter().filter_map(|(host, it)| Some((*host, A::first_of(*host)?, it)));
+        let Some(earliest) = own.clone().map(|(.., arrivals)| arrivals.start).min() else { return };
+        let mut wanted =
+            HashMap::from_iter(own.clone().map(|(_, it, arrivals)| (it, (arrivals.clone(), false))));
+        let is_wanted = |host: A, then: &Tick| {
+            wanted.get_mut(&host).is_some_and(|(arrivals, has_any)| {
+                let holds =
+                    then.read_at <= arrivals.end && reaches(tick, (BACKFILL_MS[0], arrivals.start), then);
+                *has_any |= holds;
+                holds
+            })
+        };
+        self.recent.take(
+            &Vec::from_iter(own.clone().map(|(host, ..)| host)),
+            |then| reaches(tick, (BACKFILL_MS[0], earliest), then),
+            is_wanted,
+            |record, origin| backfill(&mut self.backfills, (record, origin), tick, out),
+        );
+        let sent = own.filter(|(_, address, _)| wanted[address].1);
+        sent.for_each(|(host, _, arrivals)| out.add_excerpted(host, arrivals.start));
     }
 
     /// The time of arrival back to which a backfill can reach.
@@ -193,5 +221,23 @@ impl<A: Address> Family<A> {
             out.add_sum(run, Sum { age, ..sum }, route, past);
         });
         self.backfills.write(&mut self.found, out, |run, sum, route, out| out.add_sum(run, sum, route, past));
+    }
+}
+
+/// Whether a backfill goes back to an earlier tick. It covers so many milliseconds, and all since some time.
+#[inline]
+fn reaches(tick: &Tick, (usual_ms, since): (i64, Time), then: &Tick) -> bool {
+    then.read_at >= since || tick.running - then.running < Duration::from_millis(usual_ms as u64)
+}
+
+#[inline]
+fn backfill<A: Address>(
+    sums: &mut Sums<A>,
+    (record, origin): (&Record<A>, DatagramOrigin),
+    tick: &Tick,
+    out: &mut Outgoing,
+) {
+    if let Ok(age) = (slice_of(tick.read_at) - origin.arrived).try_into() {
+        sums.add(record, out.run(DatagramOrigin { arrived: 0, ..origin }, true), age);
     }
 }

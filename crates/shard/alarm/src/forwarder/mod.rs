@@ -241,8 +241,7 @@ impl Forwarder {
         let tick = Tick { running: self.running, read_at, late, origins: self.out.origins() };
         self.v4.end_tick(&tick, &self.watched, &mut self.out);
         self.v6.end_tick(&tick, &self.watched, &mut self.out);
-        self.watched.new.clear();
-        self.watched.now = read_at;
+        self.watched.end_tick(read_at);
         for target in std::mem::take(&mut self.watched.retotalled) {
             let shard = self.out.routes.find_shard(target.addr(), target.prefix_len());
             let replicas = shard.into_iter().flat_map(|shard| self.out.routes.plan.replicas(shard));

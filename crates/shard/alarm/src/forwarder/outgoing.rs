@@ -7,6 +7,7 @@ use floodwall_model::{Epoch, ShardId, Time};
 use floodwall_wire::alarm::{Alarm, Description, OF_CUSTOMER, Run, Signs, Sum, Total};
 use foldhash::fast::FixedState;
 use indexmap::IndexSet;
+use ipnet::IpNet;
 use smallvec::SmallVec;
 
 use super::address::Address;
@@ -127,6 +128,12 @@ impl Outgoing {
     pub(super) fn add_description(&mut self, description: Description) {
         if let Some(shard) = self.routes.plan.shard_for(description.target) {
             alarm_for(&mut self.alarms, shard).looks.get_or_insert_default().descriptions.push(description);
+        }
+    }
+
+    pub(super) fn add_excerpted(&mut self, host: IpNet, since: Time) {
+        if let Some(shard) = self.routes.find_shard(host.addr(), host.prefix_len()) {
+            alarm_for(&mut self.alarms, shard).excerpted.push((host, since));
         }
     }
 

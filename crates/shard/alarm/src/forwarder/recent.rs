@@ -150,10 +150,12 @@ impl<A: Address> Recent<A> {
     }
 
     /// Takes out the records inside some prefixes from the newest ticks, as far back as `reaches` says.
+    /// Those that `is_wanted` refuses stay.
     pub(super) fn take(
         &mut self,
         prefixes: &[IpNet],
         reaches: impl Fn(&Tick) -> bool,
+        mut is_wanted: impl FnMut(A, &Tick) -> bool,
         mut each: impl FnMut(&Record<A>, DatagramOrigin),
     ) {
         let subnets = |prefix: &IpNet| A::prefixes(*prefix, A::LENGTHS[1], GROUP_BITS);
@@ -178,8 +180,9 @@ impl<A: Address> Recent<A> {
         }
         for Block { tick, entries, starts } in self.blocks.range_mut(from..) {
             for places in Block::<A>::groups(starts, &groups) {
-                let mut entries =
-                    entries[places].iter_mut().filter(|it| filter.may_contain(it.host) && it.bits != 0);
+                let mut entries = entries[places]
+                    .iter_mut()
+                    .filter(|it| filter.may_contain(it.host) && it.bits != 0 && is_wanted(it.host, tick));
                 while let Some(record) = take_record(&mut entries) {
                     each(&record, tick.origins[usize::from(record.origin)]);
                 }
@@ -245,7 +248,7 @@ mod tests {
         let subnet: IpNet = "10.0.1.0/24".parse().unwrap();
         let (is_inside, mut taken) = (|host: Ipv4Addr| host.octets()[2] == 1, Vec::new());
         for _ in 0..2 {
-            recent.take(&[subnet], |_| true, |record, _| taken.push(*record));
+            recent.take(&[subnet], |_| true, |_, _| true, |record, _| taken.push(*record));
         }
         assert_eq!(taken, records.into_iter().filter(|record| is_inside(record.host)).collect::<Vec<_>>());
     }

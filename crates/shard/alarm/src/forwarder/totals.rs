@@ -29,9 +29,37 @@ pub(super) enum Owner {
 struct Key(i64);
 
 /// A target's classes that go as totals, and the totals that have yet to go.
+#[derive(Default)]
 struct Account {
     classes: ClassSet,
     sums: SmallVec<[(Key, [f64; 2]); 3]>,
+}
+
+impl Account {
+    /// Returns whether the record's total was due by the half second `sent_in`.
+    #[inline(always)]
+    fn add<A>(&mut self, record: &Record<A>, origin: &DatagramOrigin, sent_in: i64) -> bool {
+        if origin.is_spare {
+            return false;
+        }
+        let (later, length) = likely_place(record.length, origin.slack);
+        let end = origin.arrived - i64::from(record.lag) + i64::from(later) + 1;
+        let start = end - 1 - i64::from(length);
+        let half = |slice: i64| slice.div_euclid(TOTAL_SLICES);
+        // A flow fills only a part of its first half second and of its last, so those are added up by themselves.
+        let inner = ((half(start) + 1) * TOTAL_SLICES).min(end);
+        let cuts = [start, inner, (half(end) * TOTAL_SLICES).max(inner), end];
+        for (from, to) in cuts.into_iter().tuple_windows().filter(|(from, to)| from < to) {
+            let key = Key(half(to - 1) << 24 | (half(to - 1) - half(from)) << 8 | i64::from(record.tag.0));
+            let weight = f64::from(origin.rate) * (to - from) as f64 / (end - start) as f64;
+            let scaled = |unit: usize| record.amounts[unit] as f64 * weight;
+            match self.sums.iter_mut().rfind(|(there, _)| *there == key) {
+                Some((_, sum)) => *sum = [sum[0] + scaled(0), sum[1] + scaled(1)],
+                None => self.sums.push((key, [scaled(0), scaled(1)])),
+            }
+        }
+        half(end - 1) < sent_in - 1
+    }
 }
 
 pub(super) struct Totals<A> {
@@ -63,7 +91,7 @@ impl<A: Address> Totals<A> {
         if let Some((first, accounts)) =
             A::first_of(target).zip(level.and_then(|it| self.accounts.get_mut(it)))
         {
-            accounts.entry(first).or_insert(Account { classes, sums: SmallVec::new() }).classes = classes;
+            accounts.entry(first).or_default().classes = classes;
         }
     }
 
@@ -84,31 +112,18 @@ impl<A: Address> Totals<A> {
             let holds = |(first, length): &(&A, &u8)| first.prefix(**length) == record.host.prefix(**length);
             (Owner::Row, *self.rows.range(..=record.host).next_back().filter(holds)?.0)
         };
-        let Account { classes, sums } = self.accounts[owner as usize].get_mut(&first)?;
-        if !record.tag.is_answered_by(*classes) {
+        let account = self.accounts[owner as usize].get_mut(&first)?;
+        if !record.tag.is_answered_by(account.classes) {
             return None;
         }
-        if origin.is_spare {
-            return Some(owner);
-        }
-        let (later, length) = likely_place(record.length, origin.slack);
-        let end = origin.arrived - i64::from(record.lag) + i64::from(later) + 1;
-        let start = end - 1 - i64::from(length);
-        let half = |slice: i64| slice.div_euclid(TOTAL_SLICES);
-        self.is_overdue |= half(end - 1) < self.sent_in - 1;
-        // A flow fills only a part of its first half second and of its last, so those are added up by themselves.
-        let inner = ((half(start) + 1) * TOTAL_SLICES).min(end);
-        let cuts = [start, inner, (half(end) * TOTAL_SLICES).max(inner), end];
-        for (from, to) in cuts.into_iter().tuple_windows().filter(|(from, to)| from < to) {
-            let key = Key(half(to - 1) << 24 | (half(to - 1) - half(from)) << 8 | i64::from(record.tag.0));
-            let weight = f64::from(origin.rate) * (to - from) as f64 / (end - start) as f64;
-            let scaled = |unit: usize| record.amounts[unit] as f64 * weight;
-            match sums.iter_mut().rfind(|(there, _)| *there == key) {
-                Some((_, sum)) => *sum = [sum[0] + scaled(0), sum[1] + scaled(1)],
-                None => sums.push((key, [scaled(0), scaled(1)])),
-            }
-        }
+        self.is_overdue |= account.add(record, origin, self.sent_in);
         Some(owner)
+    }
+
+    /// Takes a record from before its host was watched, whether or not the host's new ones go as totals.
+    pub(super) fn add_past(&mut self, record: &Record<A>, origin: &DatagramOrigin) {
+        let account = self.accounts[Owner::Host as usize].entry(record.host).or_default();
+        self.is_overdue |= account.add(record, origin, self.sent_in);
     }
 
     /// Gives out the totals of the half seconds that ended half a second ago or more, which late records have reached.

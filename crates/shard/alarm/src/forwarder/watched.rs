@@ -1,6 +1,7 @@
 //! The prefixes that the replicas want exact sums for.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use floodwall_model::{ClassSet, NodeName, Time};
 use floodwall_wire::alarm::Watch;
@@ -20,6 +21,10 @@ pub(super) struct Watched {
     pub(super) now: Time,
     /// Those that were asked for since the last tick, and from when.
     pub(super) new: BTreeMap<IpNet, Time>,
+    /// The classes of some of those whose backfill is to go as totals.
+    pub(super) totalled_past: HashMap<IpNet, ClassSet>,
+    /// The excerpts that were asked for since the last tick.
+    pub(super) excerpts: BTreeMap<IpNet, Range<Time>>,
     /// What each replica in reach takes totals for.
     totalled: BTreeMap<NodeName, HashMap<IpNet, ClassSet>>,
     /// The targets for which that has changed since the last tick.
@@ -61,10 +66,21 @@ impl Watched {
             }
             *replicas += u32::from(own.insert(prefix));
         }
+        self.totalled_past.extend(watch.totalled_past.iter().copied());
+        for (host, arrivals) in &watch.excerpts {
+            let both = self.excerpts.entry(*host).or_insert(arrivals.clone());
+            *both = both.start.min(arrivals.start)..both.end.max(arrivals.end);
+        }
         self.described.extend(watch.described().filter(|prefix| self.wanted.contains_key(prefix)));
         if !own.is_empty() {
             self.by_replica.insert(replica.clone(), own);
         }
+    }
+
+    /// All that was asked for has been sent.
+    pub(super) fn end_tick(&mut self, now: Time) {
+        (self.new, self.totalled_past, self.excerpts) = Default::default();
+        self.now = now;
     }
 
     /// A replica has no more say in what is totalled.

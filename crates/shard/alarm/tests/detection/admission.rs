@@ -25,18 +25,18 @@ fn proved(shard: &Shard) -> usize {
 #[test]
 fn another_rows_flood_goes_ahead_of_the_victims_that_wait() {
     let mut shard = storm(1200);
-    shard.send(&victim(), Udp, 200, 300..1200);
-    shard.play_until(900);
+    shard.send(&victim(), Udp, 200, 60..1200);
+    shard.play_until(660);
     assert!(shard.detector.waiting() > 0 && proved(&shard) < VICTIMS);
     assert!(shard.all_crossings.iter().any(|(_, it)| it.target.addr() == victim()[0]));
 }
 
 #[test]
 fn a_flood_that_ends_while_it_waits_is_still_proved() {
-    let mut shard = storm(800);
-    shard.play_until(800);
+    let mut shard = storm(600);
+    shard.play_until(600);
     assert!(shard.detector.waiting() > 0);
-    shard.play_until(2500);
+    shard.play_until(2300);
     assert_eq!((proved(&shard), shard.detector.waiting()), (VICTIMS, 0));
 }
 

@@ -94,6 +94,8 @@ pub(crate) fn delay(crossing: &Crossing, onset: i64) -> i64 {
 
 pub(crate) struct Shard {
     pub(crate) detector: Detector,
+    /// Another replica, which gets the same alarms and whose watches are still on their way.
+    pub(crate) sibling: Option<Detector>,
     pub(crate) forwarders: Vec<Forwarder>,
     pub(crate) plans: Plans,
     /// Each sample with the time at which it reaches its collector. They are dealt to the collectors in turn.
@@ -165,6 +167,7 @@ impl Shard {
         Self {
             detector: Detector::new(plans.clone(), now),
             forwarders: (0..collectors as u64).map(|seed| Forwarder::new(plans.clone(), seed, now)).collect(),
+            sibling: None,
             plans,
             samples: Vec::new(),
             copies: Vec::new(),
@@ -377,6 +380,11 @@ impl Shard {
             forwarder.poll_alarms(Instant(now.0 * 1000), now, |_, mut alarm| {
                 if self.thins {
                     alarm.thin();
+                }
+                if let Some(sibling) = &mut self.sibling {
+                    sibling.handle_time(now);
+                    sibling.handle_alarm(collector, &alarm, None);
+                    sibling.poll_crossings();
                 }
                 self.bytes += alarm.size();
                 self.sums += alarm.sum_count();

@@ -47,6 +47,11 @@ pub(crate) struct Taken {
 }
 
 impl Taken {
+    /// Whether more samples could hardly clear any of its classes.
+    pub(crate) fn is_plain(self) -> bool {
+        !self.has_guess && !self.has_doubt
+    }
+
     /// Whether more samples may soon add to it.
     pub(crate) fn may_grow(self) -> bool {
         self.may_leave_flood || !self.rising.is_empty()
