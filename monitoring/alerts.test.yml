@@ -342,7 +342,17 @@ tests:
       - {series: 'floodwall_aggregator_behind{instance="aggregator-0-1"}', values: 0x59 1x70}
       - {series: 'floodwall_aggregator_suspected_copies{instance="aggregator-0-1"}', values: 0x59 1x70}
       - {series: 'floodwall_aggregator_too_late_records_total{instance="aggregator-0-1"}', values: 0x59 5+5x70}
+      - {series: 'floodwall_aggregator_overdue_hosts_total{instance="aggregator-0-1", shard="0"}', values: 0x59 900x70}
     alert_rule_test:
+      - {alertname: FloodwallStormTooLarge, eval_time: 9m50s}
+      - alertname: FloodwallStormTooLarge
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: "warning", shard: "0"}
+            exp_annotations:
+              summary: "Shard 0 has had more new floods at once than it can block in time"
+              runbook: docs/monitoring.md#floodwallstormtoolarge
+      - {alertname: FloodwallStormTooLarge, eval_time: 16m}
       - {alertname: FloodwallReplicaBehind, eval_time: 9m50s}
       - {alertname: FloodwallRecordsTooLate, eval_time: 9m50s}
       - alertname: FloodwallReplicaBehind

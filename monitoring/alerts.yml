@@ -108,6 +108,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is short of processor time"
           runbook: docs/monitoring.md#floodwallreplicabehind
+      - alert: FloodwallStormTooLarge
+        expr: max by (shard) (rate(floodwall_aggregator_overdue_hosts_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has had more new floods at once than it can block in time"
+          runbook: docs/monitoring.md#floodwallstormtoolarge
       - alert: FloodwallRecordsTooLate
         expr: max(rate(floodwall_aggregator_too_late_records_total[5m])) > 0
         labels: {severity: warning}

@@ -7,6 +7,7 @@ use floodwall_model::{Epoch, Instant, Time};
 use floodwall_wire::drops::Drops;
 use floodwall_wire::edge::Orphan;
 use ipnet::IpNet;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::flood::Flood;
 use crate::pending::is_crowded_out;
@@ -18,6 +19,8 @@ use crate::{Command, Context, Decider, is_fresh};
 const HEARING: Duration = Duration::from_millis(1500);
 /// A hearing is forgotten once no edge has presented its target for this long.
 const ADJOURNED: Duration = Duration::from_secs(3);
+/// An orphan whose rule is coming is not heard again for this long, however many edges present it alike.
+const HEARD_FOR: Duration = Duration::from_millis(500);
 
 /// An edge that was last met this many seconds before a flood was detected may still have got its filter.
 const SLACK: Epoch = 2;
@@ -32,6 +35,8 @@ pub(crate) struct Hearing {
     last: Instant,
     /// A replica has said that the flood may be going on unseen.
     pub(crate) is_unseen: bool,
+    /// For orphans that have dropped nothing and something: a digest of the last whose rule was coming, and when that was heard.
+    coming: [Option<(u64, Instant)>; 2],
     /// Set while its orphans should go: when their newest proof arrived, and the targets of their floods.
     dismissal: Option<(Time, Vec<IpNet>)>,
 }
@@ -57,11 +62,18 @@ impl Decider {
                 began: now,
                 last: now,
                 is_unseen: false,
+                coming: [None; 2],
                 dismissal: None,
             });
             hearing.last = now;
             let is_blind = is_blind || hearing.is_unseen;
             let is_heard_out = now - hearing.began >= HEARING;
+            let terms = orphan.version << 1 | u64::from(is_blind);
+            let digest = orphan.warrants.iter().fold(terms, |seed, it| xxh3_64_with_seed(it, seed));
+            let alike = usize::from(orphan.has_dropped);
+            if hearing.coming[alike].is_some_and(|(heard, at)| heard == digest && now - at < HEARD_FOR) {
+                continue;
+            }
             let mut flooded = vec![orphan.target];
             for warrant in warrants.filter(|it| it.target == orphan.target) {
                 flooded.push(warrant.evidence.target);
@@ -74,6 +86,10 @@ impl Decider {
             // An edge's word cannot void a proof that is still on its way here.
             let arrived_at = orphan.arrived_at.min(context.now.plus_ms(-(HEARING.as_millis() as i64)));
             let hearing = self.hearings.get_mut(&orphan.target).expect("it was entered above");
+            match is_coming {
+                true => hearing.coming[alike] = Some((digest, now)),
+                false => hearing.coming = [None; 2],
+            }
             let earlier = hearing.dismissal.take().map_or(arrived_at, |(at, _)| at);
             hearing.dismissal = (!is_coming && is_heard_out).then(|| (arrived_at.max(earlier), flooded));
         }

@@ -29,6 +29,7 @@ impl Replica {
         self.metrics.suspected_copies.set(self.suspicions().iter().filter(|it| it.adds_up()).count() as i64);
         self.metrics.watched.set(self.detector.watched() as i64);
         self.metrics.waiting.set(self.detector.waiting() as i64);
+        self.metrics.overdue_hosts.inc_by(self.detector.take_overdue());
         if now.instant >= self.next_beat {
             self.next_beat = now.instant + BEAT;
             self.beat(now);

@@ -47,6 +47,8 @@ const RIPE_MS: i64 = 600;
 const USABLE_MS: i64 = FRESH_MS - 3000;
 /// A storm's victims come before the readings of blocked floods for no longer than this.
 const INTAKE_MS: i64 = 4000;
+/// A host that has waited this long may not be blocked within three seconds.
+const OVERDUE_MS: i64 = 2000;
 /// A wider target's turn comes this many later for each host that its row has brought, since those may explain it.
 const WIDE_AFTER: u32 = 8;
 /// Credit is scarce while any target waits, an excerpt is on trial or a storm brings more, and for this long after.
@@ -88,6 +90,8 @@ pub(super) struct Admission {
     repaid: usize,
     /// How many new targets have come since some recent time.
     applied: (usize, Time),
+    /// How many hosts have waited too long since this was last taken.
+    overdue: u64,
     /// The latest one.
     storm: Range<Time>,
     /// The hashes of the hosts whose signs are passed over, and since when the first has been.
@@ -190,11 +194,12 @@ impl Detector {
         while let Some(ripe) = ripening.pop_front_if(|(_, came, _)| now.ms_since(*came) >= RIPE_MS) {
             queue.push(Reverse(ripe));
         }
-        while let Some(Reverse((rank, _, target))) = self.admission.queue.peek().copied()
+        while let Some(Reverse((rank, came, target))) = self.admission.queue.peek().copied()
             && self.has_credit_for(rank)
         {
             self.admission.queue.pop();
             let wait = self.admission.waiting.remove(&target);
+            self.admission.overdue += u64::from(wait.is_some() && is_host(target) && now.ms_since(came) > OVERDUE_MS);
             wait.into_iter().for_each(|wait| self.admit(target, wait));
         }
         if now.ms_since(self.admission.tidied_at) >= MADE_UP.1 {
@@ -260,6 +265,11 @@ impl Detector {
     /// How many warm targets wait to be watched.
     pub fn waiting(&self) -> usize {
         self.admission.waiting.len()
+    }
+
+    /// How many hosts have had their turn too late since this was last asked.
+    pub fn take_overdue(&mut self) -> u64 {
+        std::mem::take(&mut self.admission.overdue)
     }
 
     /// Whether a storm has only just begun, and its victims need the time that blocked floods would take.

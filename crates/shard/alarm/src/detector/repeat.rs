@@ -13,6 +13,8 @@ use super::track::{Case, Proved, Test};
 
 /// The first wait before a crossing is repeated. It doubles so many times.
 pub(super) const REPEAT: (i64, u32) = (250, 3);
+/// A storm's victim skips so many of those waits. Its rule takes longer, and repeats would be most of the controllers' work.
+const SKIPPED: u32 = 2;
 /// One that only raises an alert waits a millisecond for each so many shares that its renewal has read, up to so many.
 const ALERT: (i64, i64) = (100, 5000);
 /// Evidence that arrived longer ago than this starts no rule.
@@ -49,13 +51,14 @@ pub(super) fn without_heavy(mut flood: Flood<'_>) -> Flood<'_> {
 impl Detector {
     /// Keeps a crossing that has just been sent for the first time.
     pub(super) fn keep_proof(&self, hearing: &mut Hearing, test: Test, crossing: Crossing) {
-        let (track, repeat_at) = (&mut hearing.track, self.now.plus_ms(REPEAT.0));
+        let repeats = if self.has_only_excerpt(&hearing.track) { SKIPPED } else { 0 };
+        let (track, repeat_at) = (&mut hearing.track, self.now.plus_ms(REPEAT.0 << repeats));
         let peaks =
             peaks(&crossing, track.proved[test as usize].as_ref().map(|it| it.peaks).unwrap_or_default());
         hearing.new_proofs += u64::from(track.proved[test as usize].is_none());
         let crossing = Crossing { matched: track.matched(test), ..crossing };
         track.proved[test as usize] =
-            Some(Box::new(Proved { crossing, repeat_at, repeats: 0, is_overtaken: false, peaks }));
+            Some(Box::new(Proved { crossing, repeat_at, repeats, is_overtaken: false, peaks }));
         hearing.repeats.push(repeat_at);
         hearing.has_other_proofs = true;
     }

@@ -41,6 +41,16 @@ fn a_flood_that_ends_while_it_waits_is_still_proved() {
 }
 
 #[test]
+fn victims_that_wait_over_two_seconds_are_counted() {
+    for (watch_ms, are_overdue) in [(200, false), (2200, true)] {
+        let mut shard = storm(300);
+        shard.watch_ms = vec![watch_ms];
+        shard.play_until(2600);
+        assert_eq!(shard.detector.take_overdue() > 0, are_overdue);
+    }
+}
+
+#[test]
 fn collectors_describe_few_of_a_storms_victims_until_it_has_been_taken_in() {
     let mut shard = storm(1000);
     shard.play_until(1500);
