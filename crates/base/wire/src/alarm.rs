@@ -44,8 +44,6 @@ pub struct Alarm {
     /// All of the watched traffic that is in no total.
     pub runs: Vec<Run>,
     pub totals: Vec<Total>,
-    /// The hosts of whose [excerpts](Watch::excerpts) it has sums, each with the start of that.
-    pub excerpted: Vec<(IpNet, Time)>,
     /// `None` if it has no sums and no descriptions.
     pub looks: Option<Looks>,
     /// Of all that the collector has had since its last alarm, for this shard or another.
@@ -273,11 +271,13 @@ pub struct Total {
     pub bytes: u64,
 }
 
-/// What an alarm tells of the shapes of the watched traffic.
+/// What an alarm tells of the watched traffic, beside its amounts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Looks {
     /// The version of the rule set by which its tags are marked.
     pub rules_version: u64,
+    /// The hosts of whose [excerpts](Watch::excerpts) it has sums, each with the start of that.
+    pub excerpted: Vec<(IpNet, Time)>,
     pub descriptions: Vec<Description>,
 }
 

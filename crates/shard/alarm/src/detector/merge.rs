@@ -31,7 +31,7 @@ impl Detector {
         if self.is_skipping && self.collectors.gives_up(collector, self.now) {
             return;
         }
-        self.adopt_excerpts(&alarm.excerpted);
+        alarm.looks.iter().for_each(|looks| self.adopt_excerpts(&looks.excerpted));
         self.add_or_postpone_signs(collector, alarm);
         self.add_spare_signs(collector, alarm);
         let is_doubled = self.spares.is_doubled(collector, alarm.read_at);

@@ -133,7 +133,7 @@ impl Outgoing {
 
     pub(super) fn add_excerpted(&mut self, host: IpNet, since: Time) {
         if let Some(shard) = self.routes.find_shard(host.addr(), host.prefix_len()) {
-            alarm_for(&mut self.alarms, shard).excerpted.push((host, since));
+            alarm_for(&mut self.alarms, shard).looks.get_or_insert_default().excerpted.push((host, since));
         }
     }
 
