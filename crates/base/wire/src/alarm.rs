@@ -385,8 +385,8 @@ pub struct Watch {
     pub start: Vec<(IpNet, Time)>,
     /// Those of `start` of which it wants no [`Description`]s.
     pub plain: BTreeSet<IpNet>,
-    /// Hosts of `start`, each with the classes of which totals will do for what has been kept. No other replica need agree,
-    /// since all have had the excerpt that proved its flood.
+    /// Hosts of `start`, each with the classes of which totals will do for what has been kept. All replicas have had the
+    /// excerpt that proved its flood. So none need agree, nor to later totals until it watches the host itself.
     pub totalled_past: Vec<(IpNet, ClassSet)>,
     /// Hosts of which it wants, just once, the sums that a watch from the first time would begin with, up to the second time.
     pub excerpts: Vec<(IpNet, Range<Time>)>,

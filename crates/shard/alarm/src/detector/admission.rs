@@ -31,15 +31,16 @@ use crate::{backfill_ms, bits_of, is_host};
 
 /// So many hosts may be on their way at once.
 const CREDIT: usize = 1024;
-/// While credit is scarce, as many may as have lately brought so many sums, which take under a tenth of a second to file.
-const CREDIT_SUMS: usize = 400_000;
+/// While credit is scarce, as many may as have lately brought so many sums, which take about a tenth of a second to file.
+const CREDIT_SUMS: usize = 500_000;
 /// A watch itself costs as much as so many sums.
-const WATCH_SUMS: usize = 50;
-/// That credit stays within these bounds. A row's first target has the most, and the usual credit on top.
-const STORM_CREDIT: [usize; 2] = [32, 6000];
-/// More new targets than the usual credit within this time are a storm, which lasts for twice as long after.
-const STORM_MS: i64 = 500;
-/// Once a storm has brought as many again, a row's targets are watched as soon as they can be only until it has brought so many hosts.
+const WATCH_SUMS: usize = 170;
+const LEAST_CREDIT: usize = 32;
+/// A row's first target may go until so many are on their way.
+const FIRST_CREDIT: usize = CREDIT_SUMS / WATCH_SUMS + CREDIT;
+/// More new targets than this within this time are a storm, which lasts for twice as long after.
+const STORM: (usize, i64) = (3 * CREDIT / 2, 750);
+/// In a storm, a row's targets are watched as soon as they can be only until it has brought so many hosts.
 const PROMPT: u32 = 2;
 /// The others first wait this long, by when a flood at twice its limit has the samples for a proof. Excerpts end then.
 const RIPE_MS: i64 = 600;
@@ -51,7 +52,7 @@ const INTAKE_MS: i64 = 4000;
 const OVERDUE_MS: i64 = 2000;
 /// A wider target's turn comes this many later for each host that its row has brought, since those may explain it.
 const WIDE_AFTER: u32 = 8;
-/// Credit is scarce while any target waits or a storm brings more, and for this long after.
+/// Credit is scarce while any target waits, an excerpt is on trial or a storm brings more, and for this long after.
 const SCARCE_MS: i64 = 300;
 /// Meanwhile the signs of a host that is known to be warm are passed over, for up to this long at a time.
 const HUSH_MS: i64 = 4000;
@@ -92,9 +93,8 @@ pub(super) struct Admission {
     applied: (usize, Time),
     /// How many hosts have waited too long since this was last taken.
     overdue: u64,
-    /// The latest storm, and how many targets have come in it.
+    /// The latest one.
     storm: Range<Time>,
-    stormed: usize,
     /// The hashes of the hosts whose signs are passed over, and since when the first has been.
     hushed: (HashSet<u64>, Time),
 }
@@ -132,11 +132,11 @@ impl Detector {
         }
         self.count_applicant();
         let has_credit = self.has_credit_for(1);
-        let Admission { waiting, queue, ripening, rows, storm, stormed, .. } = &mut self.admission;
+        let Admission { waiting, queue, ripening, rows, storm, .. } = &mut self.admission;
         let (is_wide, (counts, last)) = (!is_host(target), rows.entry(row).or_default());
         let rank =
             if is_wide { counts[0].saturating_mul(WIDE_AFTER).saturating_add(counts[1]) } else { counts[0] };
-        let is_in_storm = storm.contains(&now) && *stormed > CREDIT && counts[0] >= PROMPT;
+        let is_in_storm = storm.contains(&now) && counts[0] >= PROMPT;
         (counts[usize::from(is_wide)], *last) = (counts[usize::from(is_wide)].saturating_add(1), now);
         if has_credit && queue.is_empty() && !is_in_storm {
             self.watch_target(target);
@@ -171,11 +171,10 @@ impl Detector {
     }
 
     fn count_applicant(&mut self) {
-        let (now, Admission { applied, storm, stormed, scarce_until, .. }) = (self.now, &mut self.admission);
-        *applied = if now.ms_since(applied.1) < STORM_MS { (applied.0 + 1, applied.1) } else { (1, now) };
-        *stormed = if storm.contains(&now) { *stormed + 1 } else { 0 };
-        if applied.0 > CREDIT {
-            *storm = (if storm.contains(&now) { storm.start } else { now })..now.plus_ms(2 * STORM_MS);
+        let (now, Admission { applied, storm, scarce_until, .. }) = (self.now, &mut self.admission);
+        *applied = if now.ms_since(applied.1) < STORM.1 { (applied.0 + 1, applied.1) } else { (1, now) };
+        if applied.0 > STORM.0 {
+            *storm = (if storm.contains(&now) { storm.start } else { now })..now.plus_ms(2 * STORM.1);
             (*scarce_until, self.watchlist.is_scarce) = (now.plus_ms(SCARCE_MS), true);
         }
     }
@@ -185,7 +184,7 @@ impl Detector {
         let now = self.now;
         self.admission.repaid +=
             self.watchlist.take_credit_back(|number| self.collectors.have_most_answered(number, now));
-        if self.waiting() > 0 {
+        if self.waiting() > 0 || !self.trials.is_empty() {
             self.admission.scarce_until = now.plus_ms(SCARCE_MS);
         }
         self.watchlist.is_scarce = now < self.admission.scarce_until;
@@ -215,9 +214,10 @@ impl Detector {
         let Admission { backfilled, repaid, .. } = self.admission;
         let credit = (CREDIT_SUMS * repaid).checked_div(backfilled + WATCH_SUMS * repaid);
         let credit = credit.filter(|_| self.watchlist.is_scarce).unwrap_or(CREDIT);
-        let credit = credit.clamp(STORM_CREDIT[0], STORM_CREDIT[1]);
+        let unjudged = if self.watchlist.is_scarce { self.agenda.unjudged() } else { 0 };
+        let credit = credit.saturating_sub(unjudged).max(LEAST_CREDIT);
         match rank {
-            0 => self.watchlist.credit_out() < STORM_CREDIT[1] + CREDIT,
+            0 => self.watchlist.credit_out() < FIRST_CREDIT,
             _ => self.watchlist.credit_out() < credit && self.watchlist.len() < MOST_WATCHED,
         }
     }

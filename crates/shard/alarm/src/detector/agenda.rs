@@ -10,6 +10,7 @@ use ipnet::IpNet;
 
 use super::track::{Test, Track};
 use super::tree::{Node, Tree};
+use crate::is_host;
 
 /// An entry counts only if its track is still due then.
 #[derive(Default)]
@@ -28,6 +29,8 @@ struct Round {
     new: VecDeque<IpNet>,
     /// The others, the next one first.
     served: VecDeque<IpNet>,
+    /// How many of those that wait are hosts.
+    hosts: usize,
     turn: u8,
 }
 
@@ -50,6 +53,11 @@ impl Agenda {
         waiting.or(self.coming.peek().map(|next| &next.0)).map(|(due, _)| *due)
     }
 
+    /// How many hosts with no proved flood are left over from the last batch.
+    pub(super) fn unjudged(&self) -> usize {
+        self.rounds[0].hosts
+    }
+
     /// Takes the next target that is due.
     pub(super) fn pop(&mut self, tree: &mut Tree, now: Time) -> Option<IpNet> {
         while let Some(Reverse((due, target))) = self.coming.peek().copied().filter(|next| next.0.0 <= now) {
@@ -61,6 +69,7 @@ impl Agenda {
                 let waiting = round.waiting.entry(*row).or_default();
                 round.new.extend(waiting.is_empty().then_some(*row));
                 waiting.push_back((due, target));
+                round.hosts += usize::from(is_host(target));
             }
         }
         loop {
@@ -78,7 +87,7 @@ impl Round {
     fn pop(&mut self) -> Option<(Time, IpNet)> {
         let row = self.next_row()?;
         let waiting = self.waiting.get_mut(&row)?;
-        let next = waiting.pop_front();
+        let next = waiting.pop_front().inspect(|(_, target)| self.hosts -= usize::from(is_host(*target)));
         if waiting.is_empty() {
             self.waiting.remove(&row);
         } else {

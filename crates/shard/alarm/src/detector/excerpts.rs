@@ -40,7 +40,7 @@ impl Detector {
     pub(super) fn adopt_excerpts(&mut self, excerpted: &[(IpNet, Time)]) {
         for (host, since) in excerpted.iter().copied() {
             if self.tree.track(host).is_none() {
-                self.open_excerpt(host, since, |_| {});
+                self.open_excerpt(host, since, |watchlist| watchlist.take_credit(host));
             }
         }
     }

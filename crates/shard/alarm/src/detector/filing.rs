@@ -1,9 +1,9 @@
 //! Puts the alarms' sums and totals in their logs, and tells the tracks of them.
 //!
 //! Nearly all of the cost is in waiting for memory, and a storm brings millions a second. So each step is taken for a whole
-//! batch before the next, and a large one is divided among threads: first by piece, and then by node.
+//! batch before the next, and a large one is divided among threads by node.
 
-use floodwall_model::{Row, Time};
+use floodwall_model::Time;
 use floodwall_wire::alarm::TOTAL_SLICES;
 use ipnet::IpNet;
 use prefetch_index::prefetch_index;
@@ -17,6 +17,8 @@ use crate::is_wide;
 
 /// The end of a log is fetched so many pieces ahead, and its node twice as many.
 const AHEAD: usize = 6;
+/// The nodes are cut into this many shelves for each thread, since a storm's new ones lie side by side.
+const SHELVES: usize = 16;
 
 /// What a piece's alarm says of it.
 #[derive(Clone, Copy, Default)]
@@ -111,19 +113,15 @@ impl Shelf<'_> {
     }
 }
 
+fn shelves_for(pieces: usize) -> usize {
+    Some(parts(pieces, SUMS)).filter(|threads| *threads > 1).map_or(1, |threads| SHELVES * threads)
+}
+
 impl Detector {
     pub(super) fn file(&mut self) {
         let mut arrivals = std::mem::take(&mut self.pieces);
-        spread(&mut arrivals, SUMS, |arrival| {
-            let around = || self.tree.find_around(arrival.piece.host, self.row_of(arrival)?);
-            self.tree
-                .find(arrival.to)
-                .or_else(around)
-                .into_iter()
-                .for_each(|place| self.direct(arrival, place));
-        });
         arrivals.iter_mut().for_each(|arrival| self.settle_place(arrival));
-        let (now, each) = (self.now, self.tree.nodes.len().div_ceil(parts(arrivals.len(), SUMS)).max(1));
+        let (now, each) = (self.now, self.tree.nodes.len().div_ceil(shelves_for(arrivals.len())).max(1));
         let (mut shelves, mut nodes) = (Vec::new(), self.tree.nodes.as_mut_slice());
         while !nodes.is_empty() {
             let (own, others) = nodes.split_at_mut(each.min(nodes.len()));
@@ -133,7 +131,7 @@ impl Detector {
         for (arrival, place) in arrivals.iter().filter_map(|it| Some((it, it.place?))) {
             shelves[place / each].arrivals.push((place % each, arrival));
         }
-        spread(&mut shelves, 1, |shelf| shelf.file(now));
+        spread(&mut shelves, SHELVES, |shelf| shelf.file(now));
         shelves
             .iter()
             .flat_map(|shelf| &shelf.due)
@@ -142,12 +140,6 @@ impl Detector {
         rest.iter().for_each(|arrival| self.tell_wider(arrival));
         arrivals.clear();
         self.pieces = arrivals;
-    }
-
-    /// That of a sum's host.
-    fn row_of(&self, arrival: &Arrival) -> Option<&Row> {
-        let id = self.plan.customers.owner(arrival.piece.host).filter(|_| !arrival.is_total())?;
-        Some(self.plan.customers.row(id))
     }
 
     #[inline]
@@ -162,13 +154,14 @@ impl Detector {
         arrival.place = Some(place);
     }
 
-    /// Finds a node for a host that has none, and takes out what may be a copy.
+    /// Finds a piece's node, makes one for a host that has none, and takes out what may be a copy.
     #[inline]
     fn settle_place(&mut self, arrival: &mut Arrival) {
         let Terms { is_spare, is_doubled, .. } = arrival.terms;
         let (host, customers) = (arrival.piece.host, &self.plan.customers);
-        if arrival.place.is_none()
-            && !arrival.is_total()
+        if let Some(place) = self.tree.find(arrival.to) {
+            self.direct(arrival, place);
+        } else if !arrival.is_total()
             && let Some(id) = customers.owner(host)
         {
             let place = self.tree.place_around(host, customers.row(id));

@@ -17,6 +17,8 @@ use crate::{TARGETS, spread};
 const BATCH: usize = 768;
 /// A wider target takes the place of this many.
 const WIDE: usize = 4;
+/// A poll has so many times the work while a storm's victims wait to be judged.
+const IN_STORM: usize = 5;
 
 /// One target while it is judged, and what is to be done afterwards.
 pub(super) struct Hearing {
@@ -50,7 +52,10 @@ impl Detector {
     /// Judges what is due, up to one poll's work.
     pub(super) fn judge_due(&mut self) -> Vec<Crossing> {
         let (mut found, mut work) = (Vec::new(), 0);
-        while work < WORK_PER_POLL {
+        while work
+            < WORK_PER_POLL
+                * if self.is_taking_in_storm() && self.agenda.unjudged() > 0 { IN_STORM } else { 1 }
+        {
             let mut batch = self.next_batch();
             if batch.is_empty() {
                 break;

@@ -136,7 +136,7 @@ impl Tree {
 
     /// The place of the node for the pieces of a host that has none.
     #[inline]
-    pub(super) fn find_around(&self, host: IpAddr, row: &Row) -> Option<usize> {
+    fn find_around(&self, host: IpAddr, row: &Row) -> Option<usize> {
         self.find(row.target(Level::Subnet, host)).or_else(|| self.find(cell_of(row, host)))
     }
 

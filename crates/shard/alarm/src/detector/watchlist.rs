@@ -85,7 +85,6 @@ impl Watchlist {
     pub(super) fn ask_for_excerpt(&mut self, host: IpNet, arrivals: Range<Time>) {
         self.excerpts.push((host, arrivals));
         self.take_credit(host);
-        self.is_urgent = true;
     }
 
     /// Totals will do for some classes of the backfill that has just been asked for.
@@ -93,7 +92,9 @@ impl Watchlist {
         self.totalled_past.extend((!self.is_everything).then_some((host, classes)));
     }
 
+    /// It comes back when the next request has been answered.
     pub(super) fn take_credit(&mut self, prefix: IpNet) {
+        self.is_urgent |= !self.is_everything;
         let taken = if is_host(prefix) { 1 } else { WIDE_CREDIT };
         self.credit = self.credit.map(|credit| credit + if self.is_everything { 0 } else { taken });
     }

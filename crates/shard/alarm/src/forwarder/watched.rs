@@ -27,6 +27,8 @@ pub(super) struct Watched {
     pub(super) excerpts: BTreeMap<IpNet, Range<Time>>,
     /// What each replica in reach takes totals for.
     totalled: BTreeMap<NodeName, HashMap<IpNet, ClassSet>>,
+    /// The hosts whose excerpts have proved a flood. A replica that has yet to watch one is taken to agree to its totals.
+    presumed: HashSet<IpNet>,
     /// The targets for which that has changed since the last tick.
     pub(super) retotalled: BTreeSet<IpNet>,
     /// Some have gone since the filters were made.
@@ -37,11 +39,15 @@ impl Watched {
     pub(super) fn handle(&mut self, replica: &NodeName, watch: &Watch) {
         if watch.replaces {
             self.handle_lost(replica);
+            self.presumed.clear();
         }
         let totalled = self.totalled.entry(replica.clone()).or_default();
         for (target, classes) in &watch.totalled {
             _ = if classes.is_empty() { totalled.remove(target) } else { totalled.insert(*target, *classes) };
             self.retotalled.insert(*target);
+            if classes.is_empty() {
+                self.presumed.remove(target);
+            }
         }
         let mut own = self.by_replica.remove(replica).unwrap_or_default();
         let start = watch.start.iter().map(|(prefix, _)| prefix.trunc());
@@ -55,6 +61,7 @@ impl Watched {
             if *replicas == 0 {
                 self.wanted.remove(&prefix);
                 self.described.remove(&prefix);
+                self.presumed.remove(&prefix);
                 self.has_shrunk = true;
             }
         }
@@ -65,8 +72,10 @@ impl Watched {
                 self.new.entry(prefix).and_modify(|asked| *asked = *since.min(asked)).or_insert(*since);
             }
             *replicas += u32::from(own.insert(prefix));
+            self.retotalled.extend(self.presumed.get(&prefix));
         }
         self.totalled_past.extend(watch.totalled_past.iter().copied());
+        self.presumed.extend(watch.totalled_past.iter().map(|(host, _)| *host));
         for (host, arrivals) in &watch.excerpts {
             let both = self.excerpts.entry(*host).or_insert(arrivals.clone());
             *both = both.start.min(arrivals.start)..both.end.max(arrivals.end);
@@ -99,7 +108,11 @@ impl Watched {
         target: IpNet,
         replicas: impl Iterator<Item = &'a NodeName>,
     ) -> ClassSet {
+        let is_presumed = self.presumed.contains(&target);
         let each = replicas
+            .filter(|name| {
+                !is_presumed || self.by_replica.get(*name).is_some_and(|own| own.contains(&target))
+            })
             .filter_map(|name| Some(self.totalled.get(name)?.get(&target).copied().unwrap_or_default()));
         each.reduce(|all, own| all.without(ClassSet::ALL.without(own))).unwrap_or_default()
     }
