@@ -45,7 +45,7 @@ pub struct Alarm {
     pub runs: Vec<Run>,
     pub totals: Vec<Total>,
     /// `None` if it has no sums and no descriptions.
-    pub looks: Option<Looks>,
+    pub looks: Option<Box<Looks>>,
     /// Of all that the collector has had since its last alarm, for this shard or another.
     pub clues: Vec<Clues>,
 }

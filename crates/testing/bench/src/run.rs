@@ -25,6 +25,8 @@ use crate::{Api, LocalCluster, Node, Recording, Traffic, breakdowns, dashboards,
 
 /// A rule lives a minute at least, so listing them this often misses none.
 const SWEEP_EVERY_MS: i64 = 55_000;
+/// A storm's sweep takes long, so the first starts a millisecond sooner for each so many floods.
+const SWEPT_PER_MS: i64 = 7;
 /// How often one edge is asked for its filters. An edge does not say when a filter widened.
 const POLL_EVERY_MS: i64 = 25;
 /// Floods that start this near the death or pause of a node are reported apart as well.
@@ -268,11 +270,22 @@ impl BenchRun<'_> {
             matches: Vec::new(),
         };
         let mut rules = BTreeMap::new();
-        let mut due = self.start;
+        let list = |rules: &mut BTreeMap<String, Rule>| {
+            for listed in
+                self.api.ask::<Listing>("/api/v1/rules", None).into_iter().flat_map(|listing| listing.rules)
+            {
+                let rule = rules.entry(listed.id).or_insert_with(|| fresh(listed.target));
+                (rule.acknowledged_at, rule.detected_at) = (Some(listed.acknowledged_at), listed.detected_at);
+            }
+        };
+        let mut due = self.start.plus_ms(-(self.world.floods().len() as i64) / SWEPT_PER_MS);
         while due < self.last_block() {
             due = due.plus_ms(SWEEP_EVERY_MS).max(wall_clock()).min(self.last_block());
             if !deadline.sleep_until(due) {
-                break;
+                return rules;
+            }
+            if due < self.last_block() {
+                list(&mut rules);
             }
             let listings =
                 ask_each(enforcers, |enforcer| edges::filters(self.api, enforcer).unwrap_or_default());
@@ -286,13 +299,8 @@ impl BenchRun<'_> {
                     rule.installed_at.entry(position).or_insert(filter.installed_at);
                 }
             }
-            for listed in
-                self.api.ask::<Listing>("/api/v1/rules", None).into_iter().flat_map(|listing| listing.rules)
-            {
-                let rule = rules.entry(listed.id).or_insert_with(|| fresh(listed.target));
-                (rule.acknowledged_at, rule.detected_at) = (Some(listed.acknowledged_at), listed.detected_at);
-            }
         }
+        list(&mut rules);
         rules
     }
 }
