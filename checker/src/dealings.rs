@@ -107,6 +107,16 @@ pub(crate) struct Attack {
     pub totals: Totals,
     pub edges: Vec<EdgeDrops>,
     pub edges_complete: bool,
+    /// A point of the curve holds the busiest of so many seconds.
+    pub step: i64,
+    pub curve: Vec<Point>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Point {
+    pub epoch: i64,
+    pub seen: Option<Volume>,
+    pub complete: bool,
 }
 
 #[derive(Clone, Default, Debug, Serialize, Deserialize)]

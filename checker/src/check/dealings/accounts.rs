@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use ipnet::IpNet;
+
 use super::{Soak, judged};
 use crate::check::matches::limit;
 use crate::check::rules::wanted;
@@ -29,25 +31,60 @@ pub(super) fn check(soak: &Soak, report: &mut Report) {
     }
     let blocks: BTreeMap<_, _> = soak.plan.blocks.iter().map(|block| (block.target, block)).collect();
     let flooded = attacks.iter().filter_map(|attack| Some((attack, *blocks.get(&attack.target)?)));
+    let points = flooded.clone().map(|(attack, block)| curve(soak, block, attack, report)).sum();
+    judged(report, points, "complete points of attacks' curves");
     let bounded = flooded.filter(|(attack, block)| figures(soak.plan, block, attack, report)).count();
     judged(report, bounded, &format!("of {} attacks have an upper end to judge", attacks.len()));
     drops(soak, report);
     incidents(attacks.iter().filter(|it| blocks.contains_key(&it.target)), report);
 }
 
+/// Gives a target's packets that may be in some seconds, with so many ticks more at each end, or must be, with fewer.
+fn sent_to(plan: &Plan, target: IpNet) -> impl Fn(Range<i64>, i64) -> u64 {
+    let streams: Vec<_> = plan.streams.iter().filter(|it| target.contains(&it.table[0].to)).collect();
+    // Only the agent with slack is not evenly paced. Its samples may have passed that long before they were sent.
+    let slack =
+        if streams.iter().any(|it| it.drawn.is_some()) { plan.slack_ms as i64 * TICKS / 1000 } else { 0 };
+    move |seconds, more| {
+        let (from, until) = (seconds.start * TICKS - more, seconds.end * TICKS + more);
+        let (from, until) = if more < 0 { (from + slack, until) } else { (from, until + slack) };
+        streams.iter().map(|it| (it.before(until) - it.before(from)) * it.packets()).sum()
+    }
+}
+
+/// How many packets above the truth a count may be in one of a flood's seconds.
+fn bound(plan: &Plan, block: &Block) -> u64 {
+    let first = block.during.start as i64;
+    total(plan, first..first + 1).most[1] / 1000
+}
+
+/// Returns how many complete points have traffic.
+fn curve(Soak { plan, record, .. }: &Soak, block: &Block, attack: &Attack, report: &mut Report) -> usize {
+    let (sent, doubt, bound) = (sent_to(plan, attack.target), plan.margin + 1, bound(plan, block));
+    let mut whole = 0;
+    for point in &attack.curve {
+        let first = point.epoch - record.origin;
+        let busiest = |more| (first..first + attack.step).map(|it| sent(it..it + 1, more)).max().unwrap_or(0);
+        let (least, most) = (if point.complete { busiest(-doubt) } else { 0 }, busiest(doubt) + bound);
+        if !(least..=most).contains(&point.seen.map_or(0, |it| it.packets)) {
+            let evidence = format!(
+                "{} at {first}, step {}: {point:?}, truth {least} to {most}",
+                attack.target, attack.step
+            );
+            report.add(Kind::Wrong, "an attack's curve is right, or marked", evidence);
+        }
+        whole += usize::from(least > 0);
+    }
+    whole
+}
+
 /// Returns whether the record gives its figures an upper end.
 fn figures(plan: &Plan, block: &Block, Attack { totals, target, .. }: &Attack, report: &mut Report) -> bool {
-    let streams: Vec<_> = plan.streams.iter().filter(|it| target.contains(&it.table[0].to)).collect();
-    // The packets in these seconds and in so many ticks more at each end.
-    let sent = |seconds: Range<i64>, more: i64| -> u64 {
-        let (from, until) = (seconds.start * TICKS - more, seconds.end * TICKS + more);
-        streams.iter().map(|it| (it.before(until) - it.before(from)) * it.packets()).sum()
-    };
+    let sent = sent_to(plan, *target);
     let (doubt, limit) = (plan.margin + 1, limit(plan, block) as u64);
     let seconds = block.during.start as i64..block.during.end.ceil() as i64;
     let over: Vec<i64> = seconds.clone().filter(|&it| sent(it..it + 1, -doubt) > limit).collect();
-    let (length, bound) =
-        ((seconds.end - seconds.start) as u64, total(plan, seconds.start..seconds.start + 1).most[1] / 1000);
+    let (length, bound) = ((seconds.end - seconds.start) as u64, bound(plan, block));
     let peak = |more| seconds.clone().map(|it| sent(it..it + 1, more)).max().unwrap_or(0);
     let volume = over.first().zip(over.last()).map_or(0, |(first, last)| sent(*first..last + 1, -doubt));
     let packets = |volume: Option<Volume>| volume.map(|it| it.packets);

@@ -8,8 +8,8 @@ use crate::check::Report;
 use crate::check::tests::listings;
 use crate::customers::net;
 use crate::dealings::{
-    Attack, BGP_EDGE, Changed, Dealings, EdgeDrops, Event, Glimpse, KERNEL_EDGE, Order, Ordered, Post, Probe,
-    SIMULATED_EDGE, Table, Totals, Volume,
+    Attack, BGP_EDGE, Changed, Dealings, EdgeDrops, Event, Glimpse, KERNEL_EDGE, Order, Ordered, Point, Post,
+    Probe, SIMULATED_EDGE, Table, Totals, Volume,
 };
 use crate::matches::Match;
 use crate::packet::Packet;
@@ -58,6 +58,8 @@ fn attacks() -> Vec<Attack> {
         totals: Totals::default(),
         edges: Vec::new(),
         edges_complete: true,
+        step: 1,
+        curve: Vec::new(),
     };
     let [peak, volume] = [500_000, 5_000_000].map(|packets| Some(Volume { packets }));
     let flooded = Attack {
@@ -66,6 +68,7 @@ fn attacks() -> Vec<Attack> {
         incident: Some("i".into()),
         totals: Totals { complete: true, peak, volume, flood_seconds: Some(10), ..Totals::default() },
         edges: vec![edge(KERNEL_EDGE, 6), edge(SIMULATED_EDGE, 1000)],
+        curve: vec![Point { epoch: 5, seen: peak, complete: true }; 2],
         ..ordered.clone()
     };
     vec![flooded, ordered]
@@ -196,6 +199,18 @@ fn figures_that_leave_the_truth_out_are_caught() {
         broken(|totals| (totals.flood_seconds, totals.flood_seconds_at_most) = (Some(9), Some(10)))
             .is_empty()
     );
+}
+
+#[test]
+fn a_point_that_is_high_or_is_low_and_unmarked_is_caught() {
+    let broken = |packets, complete| {
+        broken_by(|_, it| {
+            it.attacks[0].curve[0] = Point { epoch: 4, seen: Some(Volume { packets }), complete }
+        })
+    };
+    assert_eq!(broken(600_000, false), ["an attack's curve is right, or marked"]);
+    assert_eq!(broken(400_000, true), ["an attack's curve is right, or marked"]);
+    assert!(broken(400_000, false).is_empty());
 }
 
 #[test]
