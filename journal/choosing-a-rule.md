@@ -140,6 +140,12 @@ These are the rows of the first table that all of those changes moved. Its seeds
 
 The price is time. With every collector just restarted, a mix of five protocols now takes 2.3 s to stop at any worth.
 
+## Slack of over a second
+
+Behind real pmacct's sFlow, floods on nine hosts got their /24 blocked in 8 of 13 runs, depending on where they began between its turns. An agent that may have a backlog has 1.3 s of slack or more.
+A sample was taken to have lasted for all of its slack, but only a second of that was taken off the time that had been seen. So hosts at 2.2 times their limit soon seemed to be under it.
+Slack beyond a second now lengthens nothing. Two captures, each replayed twice, blocked a /24 every time before and never since.
+
 ## What cannot be told apart
 
 - **Hosts behind an unknown cache.** 24 hosts each get 0.26 of their limit through a prompt router. That is a carpet at twice the subnet's limit, and it is owed a rule

@@ -152,3 +152,21 @@ fn host_floods_never_get_their_subnet_though_most_of_an_early_turn_is_doubted() 
         assert!(targets.len() == 9 && targets.iter().all(|it| it.ends_with("/32")), "{case:?}: {targets:?}");
     }
 }
+
+#[test]
+fn the_slack_of_a_possible_backlog_makes_host_floods_look_no_lighter_and_holds_no_carpet_up() {
+    for case @ (onset, early_ms, count) in iproduct!((8000..9000).step_by(125), [1300, 1800], [9, 250]) {
+        let mut shard = behind_one_router(100);
+        shard.send(&hosts("10.1.2.0/24")[..count], Udp, 9 * 220, onset..onset + 3000);
+        for (arrival, sample) in &mut shard.samples {
+            *arrival = START.plus_ms(9000 + next_multiple((arrival.ms_since(START) - 9000).max(0), 550));
+            (sample.start, sample.end, sample.slack.early_ms) = (*arrival, *arrival, early_ms);
+        }
+        let targets = targets(&shard.play());
+        let is_right = match count {
+            9 => targets.len() == 9 && targets.iter().all(|it| it.ends_with("/32")),
+            _ => targets == ["10.1.2.0/24"] && shard.changes[0].0.ms_since(START) < onset + 3000,
+        };
+        assert!(is_right, "{case:?}: {targets:?}");
+    }
+}

@@ -175,7 +175,9 @@ impl View<'_> {
     /// The seconds that a flood which began with a piece has lasted, and how many of them have been seen.
     pub(super) fn times(&self, piece: &Piece) -> [f64; 2] {
         let Heard { read, silent } = self.sight.heard[usize::from(piece.collector)];
-        let lasted = self.sight.age(piece) + f64::from(piece.share.length);
+        // Slack lengthens a piece, but its flood may have begun at the end of that. `held` allows for only a second of it.
+        let length = piece.share.length.saturating_sub(piece.share.slack.saturating_sub(SECOND as u16));
+        let lasted = self.sight.age(piece) + f64::from(length);
         let seen = match &self.awaited {
             None => lasted + (silent - (SILENT_MS / SLICE_MS) as f64).max(0.0) - f64::from(held(piece)) / 2.0,
             Some(Awaited { pause, shown, .. }) => {
