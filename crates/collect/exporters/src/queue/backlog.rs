@@ -1,4 +1,4 @@
-//! Where the samples of a [`Stall`](super::Stall) count, and which windows that leaves partial. No block depends on it.
+//! Where the samples of a [`Stall`](super::Stall) count, and which windows that leaves partial.
 
 use super::stall::{LONGEST_CALM, Tally};
 use super::{HOLD, QUICK, USUAL};
@@ -71,6 +71,10 @@ impl Backlog {
         self.shown_at = self.shown_at.max(Some(sent));
     }
 
+    pub(super) fn has_shown(&self) -> bool {
+        self.shown_at.is_some()
+    }
+
     pub(super) fn note_hurry(&mut self, sent: Ms) {
         self.hurried_at = Some(sent);
     }
@@ -102,15 +106,6 @@ impl Backlog {
         if self.unhurried >= LONGEST_CALM {
             self.from = sent;
         }
-    }
-
-    /// Whether a backlog has shown in more than the first turns after the silence.
-    pub(super) fn has_drained(&self) -> bool {
-        self.shown_at > Some(self.room.to + QUICK.max(self.usual_gap))
-    }
-
-    pub(super) fn least_calm(&self, owed: Ms) -> Ms {
-        owed.min(self.silent).clamp(if self.shown_at.is_some() { 2 * SECOND } else { 0 }, LONGEST_CALM)
     }
 
     /// Since when windows wait for it. They do not wait long for one that does not show, though the slack stays. Their

@@ -386,7 +386,8 @@ impl Queue {
     fn goes_on(&self, turn: &Turn, samples: usize) -> bool {
         let since = self.now - turn.began;
         if samples == 0 {
-            return 4 * since <= self.usual_gap * if self.is_prompt() { 2 } else { 5 };
+            let may_hold = turn.samples > 0.0 && self.usual_gap > STEADY && since <= HOLD + EXACT;
+            return may_hold || 4 * since <= self.usual_gap * if self.is_prompt() { 2 } else { 5 };
         }
         // A turn leaves far faster than it was collected, unless it has been interrupted.
         let is_unfinished =

@@ -212,6 +212,7 @@ impl Stall {
     /// Takes a turn that was `sent`, and the gap after it. Returns whether it shows the agent to be steady again.
     pub(super) fn observe(&mut self, turn: &Turn, next_gap: Ms, sent: Ms) -> bool {
         let due = self.pace * turn.gap as f32;
+        let was_behind = turn.lag > self.usual_gap + STEADY && self.short > self.pace * EXACT as f32;
         (self.due, self.short) = (self.due + due, (self.short + due - turn.samples).max(0.0));
         if self.has_relapsed(turn) {
             self.stopped_until = self.stopped_until.max(turn.ended + SLOWEST * turn.lag);
@@ -224,7 +225,7 @@ impl Stall {
             if self.resumed.turns > 0 { turn.gap } else { turn.gap.min(turn.ended - turn.began + next_gap) };
         let is_full = turn.samples > USUAL.0 * due
             && self.resumed.samples > DATAGRAM.max(THIN * self.resumed.at(self.pace));
-        if self.is_behind(turn) && self.ends_by == Ms::MAX && is_full {
+        if was_behind && self.ends_by == Ms::MAX && is_full {
             self.backlog.note_hurry(sent);
         }
         // Slow turns that still pay off its debt are a drain, however little they gain.
@@ -236,7 +237,7 @@ impl Stall {
             tally.add(turn.samples, ran);
         }
         if self.calm.samples > USUAL.0 * self.calm.at(self.calm_pace) {
-            self.hurry(turn, sent);
+            self.hurry(turn, sent, was_behind);
             return false;
         }
         let last = Tally { turns: 1, samples: turn.samples, time: ran };
@@ -265,7 +266,7 @@ impl Stall {
     }
 
     /// Takes a turn that has made it faster than an agent which has caught up.
-    fn hurry(&mut self, turn: &Turn, sent: Ms) {
+    fn hurry(&mut self, turn: &Turn, sent: Ms, was_behind: bool) {
         let Tally { samples, time, .. } = self.resumed;
         let came_at_once = turn.ended <= self.resumed_at + STEADY
             && samples > self.pace * (HOLD / 2 + 3 * self.usual_gap) as f32;
@@ -275,14 +276,10 @@ impl Stall {
             self.pace.max(if has_shown_speed { SLOWED * samples / time.max(1) as f32 } else { 0.0 });
         // A slow drain is never much at a time, but it adds up.
         let repays = self.resumed.fewest().min(SLOW_DRAIN * samples) > self.resumed.at(self.pace);
-        if repays && self.is_behind(turn) {
+        if repays && was_behind {
             self.backlog.show(sent);
         }
         self.unsettle(sent - (turn.ended - turn.began));
-    }
-
-    fn is_behind(&self, turn: &Turn) -> bool {
-        turn.lag > self.usual_gap + STEADY && self.short > self.pace * EXACT as f32
     }
 
     fn is_made_up(&self) -> bool {
@@ -331,12 +328,14 @@ impl Stall {
             let is_long = time + QUICK >= drained_for.min(LONGEST_CALM);
             return !is_stop || (is_prompt && is_long) || drained_for <= HOLD;
         }
-        let was_paused = (is_prompt || time + STEADY >= LONGEST_CALM)
+        let surplus = self.resumed.samples - self.calm.samples - self.pace * drained_for as f32;
+        let has_drained = drained_for > QUICK.max(2 * self.usual_gap) && surplus > self.pace * QUICK as f32;
+        let has_only_paused = (is_prompt || time + STEADY >= LONGEST_CALM)
             && USUAL.0 * self.calm.most() >= self.calm.at(self.least_pace)
             && now + STEADY >= self.unknown_until[0]
-            && !self.has_wavered
-            && !self.backlog.has_drained();
-        (!is_stop || was_paused) && time + QUICK >= self.backlog.least_calm(self.owed())
+            && !(self.has_wavered || has_drained);
+        let is_unfinished = self.usual_gap <= EXACT && self.backlog.has_shown() && time + QUICK < 2 * SECOND;
+        (!is_stop || has_only_paused) && !is_unfinished
     }
 
     fn unsettle(&mut self, sent: Ms) {

@@ -133,7 +133,7 @@ impl Stream {
                 self.marks.add(
                     Reason::Stall,
                     Span {
-                        from: placer.main.header.min(sent) - self.pace.median_pause().min(SECOND),
+                        from: placer.main.header.min(sent) - if is_prompt { 0 } else { SECOND },
                         to: sent,
                     },
                     0.0,

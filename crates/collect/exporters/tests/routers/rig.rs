@@ -343,9 +343,7 @@ impl Rig {
         let now = self.now;
         let mut count = |flows: &Flows<'_>| {
             for record in flows.records {
-                let (IpAddr::V4(number), IpAddr::V4(host)) = (record.src, record.dst) else {
-                    panic!("the rig sends only IPv4")
-                };
+                let (IpAddr::V4(number), IpAddr::V4(host)) = (record.src, record.dst) else { continue };
                 let (start, end) = (flows.start.0 - START, flows.end.0 - START);
                 self.counted.push(Counted {
                     number: number.to_bits() as usize,

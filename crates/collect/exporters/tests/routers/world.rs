@@ -145,11 +145,16 @@ impl World {
         })
     }
 
-    /// An agent with slow turns may read its clock once a second. If that has whole seconds, a sample's time is its
-    /// arrival, and no header shows a delay that is shorter than that second and a turn.
+    /// If an agent's uptime has whole seconds, a sample's time is its arrival. The headers then show no delay that is
+    /// within two of their pauses, or that a step ahead cancels. An agent with slow turns may also read its clock a second late.
     fn unshown_delay(&self, sent: i64) -> i64 {
+        let pause = self.timer.max(3_000 / self.others.start);
+        let blur =
+            if self.kind == Kind::Turns { self.grain + pause } else { STEADY + self.jitter + 2 * pause };
+        let ahead =
+            self.of(&[Trouble::Step]).filter(|step| step.at <= sent && (0..=3_000).contains(&step.size));
         let delay = self.arrival(sent) - sent;
-        if self.kind == Kind::Turns && self.grain > 1 && delay <= self.grain + self.timer { delay } else { 0 }
+        if self.grain > 1 && delay <= blur + ahead.map(|step| step.size).sum::<i64>() { delay } else { 0 }
     }
 
     /// Samples the traffic. Returns the records, and their numbers by when they are ready to leave.
@@ -330,11 +335,13 @@ impl World {
         let until = |time: i64| ends.partition_point(|end| *end <= time) as f64;
         for &Fault { at, size, trouble, .. } in self.of(&[Trouble::Stall, Trouble::Drain]) {
             let is_small = (until(at) - until(at - 2_000)) * size as f64 <= FEW * 2_000.0;
-            for it in truth.iter_mut().filter(|it| (at - self.timer..at + 5 * size).contains(&it.end)) {
-                let is_last = trouble == Trouble::Drain
-                    && it.end > at + size
-                    && until(it.sent - self.timer) - until(it.end) <= FEW;
-                it.unshown += if is_small || is_last { size } else { 0 };
+            for it in truth.iter_mut().filter(|it| it.end >= at - self.timer) {
+                let is_among_few = until(it.sent - self.timer) - until(it.end) <= FEW;
+                if is_among_few && trouble == Trouble::Drain && (is_small || it.end > at + size) {
+                    it.unshown = it.unshown.max(it.sent - it.end - self.timer);
+                } else if is_small && it.end < at + 5 * size {
+                    it.unshown += size;
+                }
             }
         }
     }
