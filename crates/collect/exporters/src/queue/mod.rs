@@ -155,6 +155,8 @@ pub(crate) struct Queue {
     /// When the datagrams of its last stall were sent.
     stalled: Span,
     aftermath: Aftermath,
+    /// Until then its stamps may overlap those from before a late turn that seemed early.
+    crowded_until: Ms,
     /// It was busy before the collector restarted, and has been listened for since then.
     pub(crate) expected_since: Option<Ms>,
 }
@@ -183,6 +185,7 @@ impl Queue {
             unseen: None,
             stalled: Span::at(LONG_AGO),
             aftermath: Aftermath::default(),
+            crowded_until: 0,
             expected_since: None,
         }
     }
@@ -244,6 +247,9 @@ impl Queue {
             self.stall.as_mut().filter(|_| turn.samples == 0.0 && is_missed && !self.has_leapt)
         {
             stall.prolong(waited, true);
+            if samples > 0.0 && turn.gap < turn.idle {
+                stall.backlog.note_silence(Span { from: sent - turn.idle, to: sent }, false);
+            }
         }
         turn.add(samples, self.now);
         self.turn = Some(turn);
@@ -262,15 +268,21 @@ impl Queue {
             lag = if is_stop { lag.max(age) } else { lag };
             oldest = if is_unknown || !stall.was_silent() { oldest.max(age) } else { oldest };
             likely = stall.backlog.place(samples, sent, lag, stall.owed() > 0).max(sent - lag);
-            has_stalled =
-                turn.lag > self.usual_gap + QUICK && (stall.is_stop(self.now) || stall.usual_gap <= EXACT);
+            let is_far_behind = turn.lag > self.usual_gap + QUICK;
+            has_stalled = match stall.usual_gap <= EXACT {
+                true => is_far_behind || stall.backlog.has_shown(),
+                false => is_far_behind && stall.is_stop(self.now),
+            };
             self.stalled = Span { from: sent - age.max(lag), to: sent };
         }
         // A slow turn may only seem early, if the one before was delayed unseen, or its own clock has stepped back.
         let early = if self.is_prompt() { 0 } else { (self.usual_gap.min(HOLD) - lag).max(0) };
+        if self.late > LULL {
+            self.crowded_until = self.crowded_until.max(self.now + SLOWEST * early);
+        }
         let caution = [
             (oldest - lag).max(if heard.is_coarse { early } else { 0 }),
-            if self.late > LULL { early.min(self.late) } else { 0 },
+            ((self.crowded_until - self.now) / SLOWEST).clamp(0, self.late),
         ];
         let mut taken = Taken { surely: Span { from: sent - lag, to: sent }, likely, caution };
         self.unseen.iter_mut().for_each(|unseen| unseen.widen(&mut taken, &heard, has_stalled));
@@ -327,7 +339,7 @@ impl Queue {
 
     /// Whether samples were due in so much time.
     fn misses(&self, time: Ms) -> bool {
-        self.pace() * time as f32 > MISSED
+        self.pace().max(self.stall.as_ref().map_or(0.0, Stall::speed)) * time as f32 > MISSED
     }
 
     /// Samples that have become fewer with their sampling rate are not owed.
@@ -361,7 +373,8 @@ impl Queue {
         let missing = self.missing_before(heard.sequence).max(0) as f32;
         let lost = ((missing + missing.min(2.0)) / self.numbers.get()) as Ms;
         let pause = passed - lost.min(passed - self.usual_gap).max(0);
-        let were_due = self.pace().max(self.numbers.get()) * (pause - self.usual_gap) as f32 > MISSED;
+        let were_due = self.misses(pause - self.usual_gap)
+            || self.numbers.get() * (pause - self.usual_gap) as f32 > MISSED;
         self.has_paused |= were_due && self.is_late(pause, self.usual_pause.get());
         self.has_leapt =
             passed > waited + LULL && !self.is_late(waited, self.usual_pause.get()) && self.late <= STEADY;
@@ -378,8 +391,10 @@ impl Queue {
     /// `otherwise` stands in for a usual gap that is not known yet.
     fn is_late(&self, gap: Ms, otherwise: Ms) -> bool {
         let due = if self.usual_gap > 0 { self.usual_gap } else { otherwise };
-        gap > (if due > QUICK { self.hold() } else { due } + LULL)
-            .max(HABIT.min(self.usual_pause.get() + EXACT))
+        // The pauses of a thin stream are no habit of one that now sends far faster.
+        let is_faster = self.stall.as_ref().is_some_and(|stall| stall.speed() > 2.0 * stall.pace);
+        let habit = if is_faster { 0 } else { HABIT.min(self.usual_pause.get() + EXACT) };
+        gap > (if due > QUICK { self.hold() } else { due } + LULL).max(habit)
     }
 
     /// Whether a datagram is a part of the present turn. One with only counters is no turn until the next is overdue.
@@ -410,7 +425,8 @@ impl Queue {
                 self.stall.get_or_insert_with(|| Stall::new(began, pace, self.lasting_pace, usual_gap));
             stall.prolong(Span { from: ended.ended, to: self.now }, has_stopped);
             stall.limit(Span { from: sent - gap, to: sent }, behind, self.has_leapt);
-            stall.note_silence(Span { from: sent - gap, to: sent }, has_paused && gap > HOLD);
+            stall
+                .note_silence(Span { from: sent - gap, to: sent }, (has_paused || has_stopped) && gap > HOLD);
         } else if let Some(stall) = &mut self.stall {
             stall.silences = 0;
         }

@@ -25,8 +25,8 @@ const THIN: f32 = 0.75;
 const SLOW_DRAIN: f32 = 0.85;
 /// The longest for which an agent must keep its pace. Its windows wait meanwhile.
 pub(super) const LONGEST_CALM: Ms = 3 * SECOND;
-/// No disturbance may cost more than a step does.
-const LONGEST_UNKNOWN: Ms = 5 * SECOND;
+/// The most that a silence adds, so that an agent is not doubted for minutes after an outage.
+const LONGEST_UNKNOWN: Ms = 10 * SECOND;
 /// A leap of the agent's clock may hide a silence, if a delay ended meanwhile. But a step may cost only five seconds.
 const STEP_DOUBT: Ms = 4_500;
 /// Behind slower turns, no flood is promised a block that caution could cost.
@@ -200,6 +200,11 @@ impl Stall {
         ((self.short - 2.0 * self.due.sqrt()).max(0.0) / self.pace) as Ms
     }
 
+    /// Its samples in a millisecond since the last silence. Its traffic may have risen to that.
+    pub(super) fn speed(&self) -> f32 {
+        if self.resumed.time < STEADY { 0.0 } else { self.resumed.samples / self.resumed.time as f32 }
+    }
+
     /// Whether nothing is assumed of its queue, and whether that is for a stop.
     pub(super) fn is_unknown(&self, now: Ms) -> [bool; 2] {
         self.unknown_until.map(|until| now < until)
@@ -223,10 +228,11 @@ impl Stall {
         // The first turn after a silence took as long to send as the next one.
         let ran =
             if self.resumed.turns > 0 { turn.gap } else { turn.gap.min(turn.ended - turn.began + next_gap) };
+        let first_sent = sent - (turn.ended - turn.began);
         let is_full = turn.samples > USUAL.0 * due
             && self.resumed.samples > DATAGRAM.max(THIN * self.resumed.at(self.pace));
         if was_behind && self.ends_by == Ms::MAX && is_full {
-            self.backlog.note_hurry(sent);
+            self.backlog.note_hurry(first_sent);
         }
         // Slow turns that still pay off its debt are a drain, however little they gain.
         if turn.gap > STEADY && turn.samples > due.max(DATAGRAM) && self.owed() > QUICK {
@@ -237,7 +243,7 @@ impl Stall {
             tally.add(turn.samples, ran);
         }
         if self.calm.samples > USUAL.0 * self.calm.at(self.calm_pace) {
-            self.hurry(turn, sent, was_behind);
+            self.hurry(turn, first_sent, was_behind);
             return false;
         }
         let last = Tally { turns: 1, samples: turn.samples, time: ran };
@@ -279,7 +285,7 @@ impl Stall {
         if repays && was_behind {
             self.backlog.show(sent);
         }
-        self.unsettle(sent - (turn.ended - turn.began));
+        self.unsettle(sent);
     }
 
     fn is_made_up(&self) -> bool {
@@ -298,7 +304,7 @@ impl Stall {
         self.calm_pace > 2.0 * self.pace
             && time >= (self.resumed.time - time).clamp(least, LONGEST_CALM)
             && !(is_stop && samples < THIN * self.calm.at(self.pace))
-            && (self.has_promptly_made_up() || !self.is_still_fast() || now >= self.unknown_until[0])
+            && (!self.is_still_fast() || self.has_promptly_made_up() || now >= self.unknown_until[0])
     }
 
     fn is_still_fast(&self) -> bool {
@@ -362,9 +368,11 @@ impl Aftermath {
     /// Takes a stall that ends while the slowest drain would still be `behind`.
     pub(super) fn follow(&mut self, stall: &Stall, behind: Ms, usual_gap: Ms, now: Ms) {
         let is_unpaid = usual_gap > STEADY && !stall.is_made_up() && !stall.is_stop(now);
+        let has_only_kept_pace =
+            stall.is_stop(now) && stall.ends_by == Ms::MAX && stall.calm_pace <= 2.0 * stall.pace;
         let lasts = if stall.was_silent() && (usual_gap > PROMISED || is_unpaid) {
-            SLOWEST * behind.min(LONGEST_UNKNOWN)
-        } else if stall.is_still_fast() {
+            (SLOWEST * behind).min(2 * LONGEST_UNKNOWN)
+        } else if stall.is_still_fast() || has_only_kept_pace {
             SECOND
         } else {
             return;

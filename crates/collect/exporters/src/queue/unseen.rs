@@ -4,7 +4,7 @@
 //! uptime can stand still while it stalls. Until the two differ, each sample's interval holds both readings. That also goes
 //! for what is left of the silence when a queue has stopped draining.
 
-use super::{HABIT, Heard, LULL, SLOWEST, Taken};
+use super::{HABIT, HELD_OVER, Heard, LULL, QUICK, SLOWEST, Taken};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// Arrivals that gain this much on their stamps come from a queue. Jitter is less.
@@ -29,6 +29,8 @@ pub(super) struct Unseen {
     drained_at: Ms,
     /// The agent has stalled by its own clock too.
     has_stalled: bool,
+    /// It has sent far more than usual.
+    has_hurried: bool,
     /// A second has passed with no backlog showing, so the other reading is only caution.
     is_calm: bool,
 }
@@ -45,6 +47,7 @@ impl Unseen {
             passed,
             drained_at: if heard.gained_since > DRAINED { passed } else { LONG_AGO },
             has_stalled: false,
+            has_hurried: false,
             is_calm: false,
         }
     }
@@ -58,10 +61,12 @@ impl Unseen {
     /// Takes the next datagram, and the time that has `passed` for the agent since the last.
     pub(super) fn is_over(&mut self, heard: &Heard, passed: Ms) -> bool {
         // A turn that is still arriving has yet to show its size.
-        self.is_calm |= passed > 2
-            && !self.has_stalled
-            && self.passed >= SECOND
-            && self.samples as f32 <= USUAL * self.pace * self.passed as f32;
+        if passed > 2 {
+            let surplus = self.samples as f32 - USUAL * self.pace * self.passed as f32;
+            self.has_hurried |= surplus > self.pace * QUICK as f32;
+            self.is_calm |=
+                !(self.has_stalled || self.has_hurried) && self.passed >= SECOND && surplus <= 0.0;
+        }
         self.passed += passed;
         let gain = self.distance - (heard.arrived - heard.reading);
         if gain > DRAINED {
@@ -83,10 +88,14 @@ impl Unseen {
         }
         let late = (heard.arrived - heard.sent).clamp(0, self.length);
         let (Span { from, to }, early) = (taken.surely, self.length - late);
-        if self.is_calm {
-            taken.caution = [taken.caution[0] + early, late];
-        } else {
-            (taken.surely, taken.caution[1]) = (Span { from: from - early, to: to + late }, 0);
-        }
+        // A short one gets no more slack than a weak flood bears, and the rest is caution.
+        let most = match self.length {
+            _ if self.is_calm => 0,
+            short if short <= 2 * QUICK => (HELD_OVER.0 - (to - from)).max(0),
+            long => long,
+        };
+        let (later, sooner) = (late.min(most), early.min((most - late).max(0)));
+        taken.surely = Span { from: from - sooner, to: to + later };
+        taken.caution = [taken.caution[0] + early - sooner, late - later];
     }
 }

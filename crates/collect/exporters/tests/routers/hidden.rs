@@ -9,7 +9,7 @@ use std::ops::Range;
 use floodwall_model::Slack;
 
 use crate::detector::Evidence;
-use crate::mix::{END, FOLLOWED_IN, STEADY};
+use crate::mix::{END, STEADY};
 use crate::world::{FEW, Truth};
 
 /// sFlow lets an agent that saves its samples up hold them for so long.
@@ -38,10 +38,9 @@ impl Twin {
         twin
     }
 
-    /// It is steady as soon as it sends again. But a disturbance may add its own length to a block, and none is granted
-    /// more than the five seconds of a step.
+    /// It is steady as soon as it sends again. But a disturbance may add its own length to a block.
     fn doubted(&self, silence: &Range<i64>) -> Range<i64> {
-        silence.start..silence.end + (silence.end - silence.start - self.timer).min(FOLLOWED_IN)
+        silence.start..silence.end + (silence.end - silence.start - self.timer)
     }
 
     fn turn_before(&self, at: i64) -> i64 {

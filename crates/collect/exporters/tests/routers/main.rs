@@ -18,6 +18,7 @@ mod mixes;
 mod oddities;
 mod piles;
 mod polls;
+mod probes;
 mod rare;
 mod rates;
 mod recorded;

@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use floodwall_flow::Format;
-use floodwall_model::chance::Samples;
 
 use crate::detector::Evidence;
 use crate::rig::{FORMATS, Rig, noise};
@@ -73,7 +72,7 @@ pub(crate) struct Mix {
     pub(crate) jitter: i64,
     /// Samples for other destinations every 5 ms, and for how long in each second they pause.
     pub(crate) others: usize,
-    others_pause: i64,
+    pub(crate) others_pause: i64,
     /// From then on, a flood on the other destinations adds this many.
     pub(crate) others_flood: Option<(i64, usize)>,
     pub(crate) faults: Vec<(i64, Fault)>,
@@ -445,7 +444,7 @@ impl Run {
     }
 
     /// An sFlow agent whose traffic rose to 0.75 times a limit as it fell silent sends the same bytes as one that has caught
-    /// up and is then flooded `from`. This is when the two differ: the samples since the silence beat chance. By the agent's
+    /// up and is then flooded `from`. This is when the two differ: the mean since the silence is over that. By the agent's
     /// clock a step ahead is a silence too.
     pub(crate) fn outgrows_any_backlog(&self, from: i64, worth: i64) -> i64 {
         let samples = self.truth();
@@ -458,9 +457,7 @@ impl Run {
             let is_near = self.mix.format == Format::Sflow && from < at - skipped + 4 * length;
             let since = samples.iter().filter(|sample| is_near && sample.end >= at);
             let is_over = |(sample, count): &(&Evidence, i64)| {
-                let seconds = (sample.at - at + skipped) as f64 / 1_000.0;
-                sample.end >= from
-                    && Samples::of_packets(*count as f64, 1.0).beat_chance(worth as f64, seconds)
+                sample.end >= from && count * 4_000 > 3 * worth * (sample.at - at + skipped)
             };
             since.zip(1..).find(is_over).map(|(sample, _)| sample.at).filter(|_| at <= from)
         };

@@ -365,6 +365,8 @@ fn unseen(run: &Run, fault: usize) -> Allowance {
         Fault::DelayEnds { delay, .. } => delay,
         Fault::Slower { delay, .. } | Fault::Queue { length: delay, .. } if delay <= mix.unseen() => delay,
         Fault::Step { by } if by.abs() <= mix.unseen() || run.keeps_distance_at(at) => by.abs(),
+        // After so short a stall an agent is still steady, and sends the same as one whose other traffic paused later.
+        Fault::Stall { length: ..=STEADY, .. } if mix.format == Format::Sflow => STEADY.max(mix.others_pause),
         // Samples that have waited no longer than a steady agent's may count at their stamps.
         Fault::Stall { .. } if mix.format == Format::Sflow => STEADY,
         _ => 0,
@@ -375,10 +377,14 @@ fn unseen(run: &Run, fault: usize) -> Allowance {
     let is_drift = size <= mix.unseen() + if is_path { mix.pauses.end + DRIFT } else { 0 }
         && !matches!(kind, Fault::Stall { .. });
     let made_up = if is_drift { if mix.is_coarse() { END } else { FOLLOWED_IN } } else { 0 };
+    let follows_a_stall = || {
+        let mut faults = mix.faults.iter().zip(&run.disturbances);
+        faults.any(|((_, it), span)| matches!(it, Fault::Stall { .. }) && span.start < at && at <= span.end)
+    };
     let from = match kind {
         Fault::DelayEnds { .. } => 0,
         // It also holds what an earlier one has left.
-        Fault::Stall { .. } => span.start - mix.reach() - STEADY,
+        Fault::Stall { .. } if follows_a_stall() => span.start - mix.reach() - STEADY,
         _ => span.start - mix.reach(),
     };
     (from..span.end + made_up.max(mix.pauses.end + mix.flow_ms), size)

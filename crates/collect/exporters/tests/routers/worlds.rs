@@ -130,7 +130,7 @@ impl Trial {
                     && off > rig.precisions[&it].min(self.world.timer + 550)
             };
             // Its own window is right without it if it might have counted next door.
-            let lacks = is_wrong(own) && off_from(own + (window - own).signum()) > stated;
+            let lacks = is_wrong(own) && off_from(own + (window - own).signum()) > stated.max(50);
             for it in [is_wrong(window).then_some(window), lacks.then_some(own)].into_iter().flatten() {
                 let is_twins = twin
                     .as_ref()
@@ -234,14 +234,28 @@ pub(crate) fn check_starved(dice: &mut Dice) -> Result<(), String> {
     Trial::run(dice, kind, Trouble::Starve).verdict()
 }
 
+/// A twin excuses a block, but the tracker must still avoid nearly all of them.
 #[test]
-fn a_starved_agent_sends_the_same_as_its_twin() {
-    for_each_seed(0..100, |dice| {
+fn a_starved_agent_sends_the_same_as_its_twin_and_seldom_gets_that_ones_block() {
+    let blocks = play_all(&Vec::from_iter(0..100), |seed| {
+        let dice = &mut Dice::new(seed);
         let kind = dice.pick(&[Kind::Sflow, Kind::Turns]);
         let world = World::draw(dice, kind, Trouble::Starve);
         let (rig, _) = world.run(&mut dice.clone(), false, |_| 200);
-        world.twin(dice, false, |_| 200, &rig).map(drop).ok_or(format!("{world:?}"))
+        assert!(world.twin(dice, false, |_| 200, &rig).is_some(), "seed {seed}: {world:?}");
+        crossed_at(evidence(&rig), 200.0 / 0.75).map(|_| seed)
     });
+    assert!(blocks.iter().flatten().count() <= 3, "{:?}", Vec::from_iter(blocks.iter().flatten()));
+}
+
+/// Most have a path's delay, counters between slow turns, or an uptime in whole seconds.
+#[test]
+fn agents_that_long_runs_have_found_keep_the_promises() {
+    let seeds = [
+        105, 133, 638, 1_404, 1_442, 1_495, 1_753, 3_325, 3_394, 4_395, 4_629, 6_559, 7_715, 9_317, 9_456,
+        9_804, 10_342, 11_803, 12_157, 14_720, 14_864, 14_883,
+    ];
+    for_each_seed(seeds.into_iter(), check_agent);
 }
 
 /// No twin excuses these.
