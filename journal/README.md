@@ -25,6 +25,7 @@ the sketch. The files follow the data's path.
 - [Flow records keep their clock, and gain lengths](flow-clocks.md)
 - [Slack where a step back may hide](slack-for-steps.md)
 - [Caution near a disturbance](caution.md)
+- [An sFlow agent's queue is unknown for as long as it was silent](unknown-queues.md)
 - [Which windows a fault spoils, and which bursts are believed](proved-moves.md)
 - [True time between nodes](true-time.md)
 - [Counting a router once when it exports to two collectors](dual-export.md)

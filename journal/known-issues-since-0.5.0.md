@@ -10,8 +10,8 @@ It ran three small probes, which are named below, and no suite. That a test fail
 | --- | --- | --- |
 | a flood begins as all collectors restart | 2 | Agree. It is fixed where a window shows the new class. With none, both floods have the same samples, and a test holds that TCP is spared. |
 | three quarters of a limit | open | Listed. The step that puts off a sorted scan is newly listed, but its test fails at d2fa5720 too. |
-| a starved agent's blocks | open | Listed, narrowed. Agree with way 2 for the rest, [weakly](#the-starved-agent). |
-| a starved agent's windows | open | **Put back.** |
+| a starved agent's blocks | 2 | Narrowed then, and agreed [weakly](#the-starved-agent). It has [ended since](unknown-queues.md). |
+| a starved agent's windows | 2 | **Put back** then. It has [ended since](unknown-queues.md). |
 | a step back in a flow cache | 2 | Agree. New seeds gave 0 of 3,000. The twin of the step that no header shows was built after this reading. |
 | pulsing TCP | open | **Put back.** Over 20 phases, pulses 3 s apart were never taken, at 4.5 s they were 11 times, and at 5 to 7.5 s always. |
 | a second export | open | **Put back in part.** Random orders are fixed, and a fixed order is way 2. The limit of memory is not way 4: it is reached at 400 routers, and another address raises no alert. |
@@ -77,7 +77,7 @@ Clocks that run ahead for seconds can now cost the rest of the minute that they 
 | An unjudged script is played twice more, where it was once | Less strict, since a hang or a crash counts as unjudged. |
 | `worlds.rs` excuses a starved agent's blocks | Justified by the twin. |
 | `piles.rs` holds the other side of the thin turn | Justified as above. |
-| `outgrows_any_backlog` waits for the test of chance | Justified by INTERFACE.md. It is the only reason why seed 12019644 passes. |
+| `outgrows_any_backlog` waits for the test of chance | Justified by INTERFACE.md. It was the only reason why seed 12019644 passed. It has been undone, and that seed is listed again. |
 | `keeping.rs` accepts a superseded minute | Justified by INTERFACE.md. Its deadline is stricter. |
 | The mimic is excused from the goal on collateral | Justified as above. Three pairs that were left out are now held to every other goal. |
 | A test of the restart with no past was replaced | Justified. It demanded one of two equal cases. |
