@@ -26,7 +26,7 @@ const PARENT_VARIABLE: &str = "FLOODWALL_PARENT";
 /// Real routers have processors of their own. From this many records a second on, simulated ones would wait for the nodes,
 /// and seem to stall. So the nodes then run at a lower priority.
 const HEAVY_RECORDS: u64 = 1_000_000;
-const NICE: [&str; 2] = ["-n", "15"];
+const NICE: [&str; 2] = ["-n", "10"];
 
 /// Dropping it kills the nodes and removes the folder. Nodes also die with the thread that started them.
 pub struct LocalCluster {

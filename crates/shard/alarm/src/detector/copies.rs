@@ -11,10 +11,11 @@ use floodwall_model::routers::ExportKind;
 use floodwall_wire::alarm::SLICE_MS;
 use floodwall_wire::dual::{COPIES, PARTS, Source};
 use foldhash::{HashMap, HashSet};
-use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::CollectorId;
+use super::log::Log;
+use super::outline::Weights;
 use super::series::{Piece, Slice};
 use crate::SECOND;
 
@@ -118,13 +119,13 @@ pub(super) struct Copies {
     relations: Relations,
 }
 
-fn feed_of(piece: &Piece) -> Feed {
+pub(super) fn feed_of(piece: &Piece) -> Feed {
     Feed::new(piece.source, piece.collector)
 }
 
 /// A copy that its collector doubts is worth less than one that is evidence.
-fn worth(piece: &Piece) -> f32 {
-    piece.share.sums[0] * if piece.share.tag.is_doubted() { 0.5 } else { 1.0 }
+pub(super) fn worth(piece: &Piece) -> f64 {
+    f64::from(piece.share.sums[0]) * if piece.share.tag.is_doubted() { 0.5 } else { 1.0 }
 }
 
 impl Copies {
@@ -213,23 +214,21 @@ impl Copies {
         }
     }
 
-    /// The copies that do not count among these pieces.
-    fn left_out(&self, pieces: &VecDeque<Piece>) -> HashSet<Feed> {
+    /// The copies that do not count among a log's recent pieces.
+    fn left_out(&self, log: &Log) -> HashSet<Feed> {
         if self.shared.is_empty() {
             return HashSet::default();
         }
-        let mut packets = HashMap::<_, f32>::default();
-        packets.reserve(pieces.len().min(self.feeds.len()));
-        let sums = pieces.iter().filter(|piece| piece.source != Piece::TOTAL);
-        for (feed, run) in &sums.chunk_by(|piece| feed_of(piece)) {
-            *packets.entry(feed).or_default() += run.map(worth).sum::<f32>();
-        }
+        log.with_outline(|outline| self.outweighed(log.recent(), outline.weights(log.recent())))
+    }
+
+    fn outweighed(&self, pieces: &VecDeque<Piece>, packets: &Weights) -> HashSet<Feed> {
         let (mut left_out, mut newcomers) = (HashSet::default(), BTreeMap::new());
-        left_out.reserve(packets.len() / 2);
-        for (feed, own) in &packets {
+        for (feed, (_, own)) in packets {
             let Some(Standing { rivals, elders }) = self.shared.get(feed) else { continue };
             let mut rivals = rivals.iter().filter_map(|(rival, _)| packets.get_key_value(rival));
-            left_out.extend(rivals.any(|(rival, theirs)| (theirs, feed) > (own, rival)).then_some(*feed));
+            left_out
+                .extend(rivals.any(|(rival, (_, theirs))| (theirs, feed) > (own, rival)).then_some(*feed));
             newcomers.extend((!elders.is_empty()).then_some((feed, (own, elders))));
         }
         for (feed, (own, elders)) in newcomers {
@@ -244,7 +243,7 @@ impl Copies {
             // What the elders had long before it must not outweigh its flood.
             let began = pieces.iter().find(|piece| feed_of(piece) == *feed).map(Piece::arrived);
             let lately = pieces.iter().filter(|piece| Some(piece.arrived() + SECOND) >= began);
-            if lately.filter(|piece| elders.contains(&feed_of(piece))).map(worth).sum::<f32>() >= *own {
+            if lately.filter(|piece| elders.contains(&feed_of(piece))).map(worth).sum::<f64>() >= *own {
                 left_out.insert(*feed);
             } else if !left_out.contains(feed) {
                 left_out.extend(elders);
@@ -253,11 +252,11 @@ impl Copies {
         left_out
     }
 
-    /// The pieces that count.
-    pub(super) fn once<'a>(&self, pieces: &'a VecDeque<Piece>) -> impl Iterator<Item = &'a Piece> + use<'a> {
+    /// The recent pieces that count, and reach a slice.
+    pub(super) fn once<'a>(&self, log: &'a Log, from: Slice) -> impl Iterator<Item = &'a Piece> + use<'a> {
         // A feed's pieces come in runs.
-        let (left_out, mut last) = (self.left_out(pieces), None);
-        pieces.iter().filter(move |piece| {
+        let (left_out, mut last) = (self.left_out(log), None);
+        log.recent_from(from).filter(move |piece| {
             left_out.is_empty() || {
                 last.take_if(|(feed, _)| *feed != feed_of(piece));
                 !last.get_or_insert_with(|| (feed_of(piece), left_out.contains(&feed_of(piece)))).1
@@ -268,12 +267,12 @@ impl Copies {
     /// Picks the pieces that must go before the first `due` are folded, if any must: all other copies of those.
     pub(super) fn rivals_of_first(
         &self,
-        pieces: &VecDeque<Piece>,
+        log: &Log,
         due: usize,
     ) -> Option<impl Fn(usize, &Piece) -> bool + use<>> {
-        let left_out = Some(self.left_out(pieces)).filter(|left_out| !left_out.is_empty())?;
+        let left_out = Some(self.left_out(log)).filter(|left_out| !left_out.is_empty())?;
         let mut folded = HashMap::<Feed, Slice>::default();
-        for piece in pieces.range(..due).filter(|piece| !left_out.contains(&feed_of(piece))) {
+        for piece in log.recent().range(..due).filter(|piece| !left_out.contains(&feed_of(piece))) {
             let newest = folded.entry(feed_of(piece)).or_insert(piece.sent());
             *newest = piece.sent().max(*newest);
         }

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::Mutex;
 
 use floodwall_wire::alarm::Tag;
 use ipnet::IpNet;
@@ -10,6 +11,7 @@ use itertools::Itertools;
 use prefetch_index::prefetch_index;
 
 use super::copies::Copies;
+use super::outline::{Outline, STRIDE};
 use super::series::{Age, Amount, Grade, Piece, Series, Share, Slice, extent, second_of, slices_of};
 pub(super) use crate::HORIZON;
 use crate::SECOND;
@@ -17,6 +19,8 @@ use crate::combiner::Combiner;
 
 /// A piece stays recent for this many foldings.
 const RECENT_FOLDS: usize = 3;
+/// With fewer recent pieces than this, an outline is not worth its memory.
+const OUTLINED: usize = 8 * STRIDE;
 /// The past is kept by this many slices at first, so that a late router's half of a burst still meets the other.
 pub(super) const TENTH: Slice = SECOND / 10;
 /// That is for this long, and every so many foldings the rest is added up by the second.
@@ -45,6 +49,7 @@ pub(super) struct Log {
     recent: VecDeque<Piece>,
     /// How many of them there were at each of the last foldings, the oldest first.
     marks: [usize; RECENT_FOLDS - 1],
+    outline: Mutex<Option<Box<Outline>>>,
     /// In the order of their prefixes.
     past: Vec<Past>,
     folds: u8,
@@ -59,6 +64,22 @@ impl Log {
 
     pub(super) fn recent(&self) -> &VecDeque<Piece> {
         &self.recent
+    }
+
+    /// The recent pieces that reach a slice.
+    pub(super) fn recent_from(&self, from: Slice) -> impl Iterator<Item = &Piece> {
+        let start = match self.recent.len() {
+            ..OUTLINED => 0,
+            _ => self.with_outline(|outline| outline.start(&self.recent, from)),
+        };
+        self.recent.range(start..).filter(move |piece| piece.share.last >= from)
+    }
+
+    pub(super) fn with_outline<T>(&self, read: impl FnOnce(&mut Outline) -> T) -> T {
+        match self.recent.len() {
+            ..OUTLINED => read(&mut Outline::default()),
+            _ => read(self.outline.lock().expect("a panic ends the process").get_or_insert_default()),
+        }
     }
 
     #[inline]
@@ -88,6 +109,9 @@ impl Log {
             place += 1;
             !goes
         });
+        if !taken.is_empty() {
+            self.outline = Mutex::default();
+        }
         taken
     }
 
@@ -120,10 +144,13 @@ impl Log {
     /// Moves the oldest of the recent pieces to the past, where each goes under the prefix that `part_of` gives. Call it
     /// every two seconds.
     pub(super) fn fold(&mut self, copies: &Copies, now: Slice, part_of: impl Fn(&Piece) -> IpNet) {
-        if let Some(is_rival) = copies.rivals_of_first(&self.recent, self.marks[0]) {
+        if let Some(is_rival) = copies.rivals_of_first(self, self.marks[0]) {
             self.take(is_rival);
         }
         let due = self.marks[0];
+        if let Ok(Some(outline)) = self.outline.get_mut() {
+            outline.forget(&self.recent, due);
+        }
         FOLDED.with_borrow_mut(|sums| self.move_to_past(due, part_of, sums));
         self.marks = [self.marks[1] - due, self.recent.len()];
         self.folds = (self.folds + 1) % FOLDS_PER_COARSENING;

@@ -19,6 +19,7 @@ mod judge;
 mod log;
 mod matches;
 mod merge;
+mod outline;
 mod plans;
 mod postponed;
 mod proof;

@@ -109,7 +109,7 @@ impl Detector {
             &aside,
             (target, row, Test::Chosen),
             second.start,
-            |piece| recent.push((self.destination(piece), &piece.share)),
+            |it| recent.extend((it.share.first() < second.end).then(|| (self.destination(it), &it.share))),
             |to, share| past.push((to, share)),
         );
         let counted =
@@ -156,7 +156,7 @@ impl Detector {
         let Some(row) = self.plan.customers.row_around(target) else { return Vec::new() };
         let (span, mut sums) = (
             self.slices_of(epochs.start).start..self.slices_of(epochs.end).start,
-            BTreeMap::<_, Amount>::new(),
+            foldhash::HashMap::<_, Amount>::default(),
         );
         let recent = |&Piece { ref share, collector, source, .. }: &Piece| {
             if share.first() < span.end && classes.contains(share.tag.class()) {
@@ -165,7 +165,7 @@ impl Detector {
             }
         };
         self.tree.own((target, row, Test::Chosen), span.start, recent, |_, _| {});
-        volumes(sums)
+        volumes(sums.into_iter().sorted_unstable_by_key(|(key, _)| *key))
     }
 
     /// A crossing that only holds a rule, if its target is over its limit right now and is not judged here. That is so for a

@@ -311,7 +311,7 @@ impl Tree {
             };
             // A new node has taken its recent pieces from the logs around it.
             if is_inside || !has_node {
-                let pieces = self.copies.once(node.log.recent()).filter(|piece| piece.share.last >= from);
+                let pieces = self.copies.once(&node.log, from);
                 pieces.filter(|piece| is_own(piece.to(prefix), &piece.share)).for_each(&mut recent);
             }
             let shares = node.log.past_from(from).filter(|(to, share)| is_own(*to, share));
@@ -328,7 +328,7 @@ impl Tree {
         narrower(&self.promoted, target).filter_map(move |prefix| {
             let Node { track, log, .. } = &self.nodes[&prefix];
             let (_, at) = track.as_ref()?.choosing(Test::Chosen, now)?;
-            Some((*at, self.copies.once(log.recent())))
+            Some((*at, self.copies.once(log, Slice::MIN)))
         })
     }
 

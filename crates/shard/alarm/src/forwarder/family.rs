@@ -135,7 +135,6 @@ impl<A: Address> Family<A> {
             let (record, traffic) = staged(&place);
             self.specimens.offer((record, *traffic, self.shapes[usize::from(place)]), *route, draw, out);
         }
-        self.specimens.end_batch();
         self.staged.clear();
         self.shapes.clear();
     }

@@ -11,7 +11,6 @@ use floodwall_wire::alarm::{Specimen, Tag};
 use floodwall_wire::dual::Source;
 use foldhash::fast::FixedState;
 use ipnet::IpNet;
-use prefetch_index::prefetch_index;
 
 use super::address::{Address, spread};
 use super::outgoing::Outgoing;
@@ -31,6 +30,9 @@ const PER_TICK: f32 = 16.0;
 const COUNTS: usize = 1 << 10;
 /// They are kept in groups by a hash of their subnet, so that a description reads only its own.
 const GROUP_BITS: u8 = 8;
+/// Each group ends on a page of its own, which is slow to reach. So they join their groups once this many have come, or
+/// once all groups have been swept.
+const JOINING: usize = 4096;
 /// So many groups are swept at each tick.
 const SWEPT: usize = 16;
 
@@ -104,8 +106,9 @@ impl Pace {
 pub(super) struct Specimens<A> {
     /// Each in the order of its coming.
     groups: Box<[VecDeque<Kept<A>>]>,
-    /// Those that have yet to join their groups, whose ends are being fetched from memory meanwhile.
-    joining: Vec<(usize, Kept<A>)>,
+    /// The newest, and the group that each has yet to join.
+    newest: Vec<Kept<A>>,
+    newest_groups: Vec<u8>,
     next_swept: usize,
     pace: Pace,
     /// The signs that this tick's drawn records are worth, by a hash of their host and tag.
@@ -119,7 +122,8 @@ impl<A: Address> Specimens<A> {
         let groups = (0..1 << GROUP_BITS).map(|_| VecDeque::new()).collect();
         Self {
             groups,
-            joining: Vec::new(),
+            newest: Vec::new(),
+            newest_groups: Vec::new(),
             next_swept: 0,
             pace: Pace::default(),
             counts: Box::new([0.0; _]),
@@ -127,7 +131,6 @@ impl<A: Address> Specimens<A> {
         }
     }
 
-    /// Call [`Self::end_batch`] after some hundred.
     #[inline]
     pub(super) fn offer(
         &mut self,
@@ -166,17 +169,18 @@ impl<A: Address> Specimens<A> {
         };
         self.fresh.extend(draw.is_sent.then_some((kept, route)));
         if self.pace.admits(draw.random / chance) {
-            let group = spread(host.prefix(A::LENGTHS[1]), GROUP_BITS.into());
-            let (front, back) = self.groups[group].as_slices();
-            let last = if back.is_empty() { front } else { back };
-            (0..2).for_each(|ahead| prefetch_index(last, last.len() + ahead));
-            self.joining.push((group, Kept { portion: kept.portion.drawn(self.pace.share.recip()), ..kept }));
+            self.newest_groups.push(spread(host.prefix(A::LENGTHS[1]), GROUP_BITS.into()) as u8);
+            self.newest.push(Kept { portion: kept.portion.drawn(self.pace.share.recip()), ..kept });
+            if self.newest.len() >= JOINING {
+                self.join_groups();
+            }
         }
     }
 
-    pub(super) fn end_batch(&mut self) {
-        for (group, kept) in self.joining.drain(..) {
-            let group = &mut self.groups[group];
+    #[cold]
+    fn join_groups(&mut self) {
+        for (group, kept) in self.newest_groups.drain(..).zip(self.newest.drain(..)) {
+            let group = &mut self.groups[usize::from(group)];
             if group.len() == group.capacity() {
                 group.reserve_exact(group.len() / 4 + 8);
             }
@@ -189,6 +193,9 @@ impl<A: Address> Specimens<A> {
         self.fresh.clear();
         self.counts.fill(0.0);
         self.pace.review(present, (MOST_KEPT as i64 * i64::from(SECOND) / KEPT) as f32);
+        if has_jumped || self.next_swept.is_multiple_of(1 << GROUP_BITS) {
+            self.join_groups();
+        }
         if has_jumped {
             self.groups.fill(VecDeque::new());
         }
@@ -215,10 +222,12 @@ impl<A: Address> Specimens<A> {
             subnets.for_each(|subnet| is_read[spread(subnet, GROUP_BITS.into())] = true);
         }
         let (hosts, mut read) = (first..=A::first_of(target.broadcast().into()).unwrap_or(first), 0);
-        for (group, _) in self.groups.iter().zip(is_read).filter(|(_, is_read)| *is_read) {
-            let is_wanted =
-                |kept: &&Kept<A>| hosts.contains(&{ kept.host }) && kept.age(present) < reach as i16;
-            group.iter().filter(is_wanted).for_each(&mut each);
+        let is_wanted = |kept: &&Kept<A>| hosts.contains(&{ kept.host }) && kept.age(present) < reach as i16;
+        for ((number, group), _) in
+            (0..=u8::MAX).zip(&self.groups).zip(is_read).filter(|(_, is_read)| *is_read)
+        {
+            let newest = memchr::memchr_iter(number, &self.newest_groups).map(|place| &self.newest[place]);
+            group.iter().chain(newest).filter(is_wanted).for_each(&mut each);
             read += group.len();
         }
         read
