@@ -11,7 +11,7 @@ blocks, by a criterion that had the tracker's own constants in it.
 | candidate | why it proves nothing |
 | --- | --- |
 | Sequence numbers and the sample pool | They are written as a sample is queued or sent, and say nothing of its age. |
-| Interface counters against the pool | Counters are optional, and pmacct's are counted behind the same buffer. It was not built. |
+| Interface counters against the pool | Counters are optional, and usually come tens of seconds apart. It was not built. |
 | `drops` | A queue that drops is full. Neither real agent counts a stop's loss there. |
 | A datagram with room to spare | A throttled pmacct sends turns of 12 or 24 samples while thousands wait. |
 

@@ -35,6 +35,8 @@ const CATCH_UP: f32 = 1.25;
 const SLOWEST: Ms = 4;
 /// An agent's lasting pace is averaged over about this long.
 const LASTING: Ms = 20 * SECOND;
+/// And its latest pace over so many milliseconds.
+const LATEST: f32 = 80.0;
 /// A shortfall of no more samples than this is chance, or an idle agent's.
 const MISSED: f32 = 10.0;
 /// A gap that is no more than this longer than usual cannot lift nine tenths of a limit over it.
@@ -138,6 +140,8 @@ pub(crate) struct Queue {
     samples: Rate,
     /// The same over so long that a short flood hardly lifts it.
     lasting_pace: f32,
+    /// The samples and the time of about its last tenth of a second.
+    latest: (f32, f32),
     numbers: Rate,
     sparsest: RecentMax,
     /// A datagram has come late since the last turn began.
@@ -173,6 +177,7 @@ impl Queue {
             usual_gap: 0,
             samples: Rate::default(),
             lasting_pace: 0.0,
+            latest: (0.0, 1.0),
             numbers: Rate::default(),
             usual_pause: Usual::new(0),
             sparsest: RecentMax::new(30 * SECOND, now),
@@ -366,7 +371,13 @@ impl Queue {
             && waited - passed > LULL
             && (self.misses(waited - passed) || !self.is_prompt())
         {
-            let unseen = Unseen::new(waited - passed, heard, passed, self.usual_gap, self.pace());
+            let unseen = Unseen::new(
+                waited - passed,
+                heard,
+                passed,
+                self.usual_gap,
+                [self.pace(), self.latest.0 / self.latest.1],
+            );
             self.unseen = Some(unseen.after(self.unseen.take()));
         }
 
@@ -384,6 +395,8 @@ impl Queue {
         self.has_stopped |=
             were_due && pause > if self.usual_gap <= EXACT { QUICK } else { self.hold() } + EXACT;
         self.now += pause;
+        let kept = LATEST / (LATEST + pause as f32);
+        self.latest = (self.latest.0 * kept + heard.samples as f32, self.latest.1 * kept + pause as f32);
         self.usual_pause.observe(pause, self.now);
         self.numbers.observe(heard.numbers as f32, pause.min(self.hold()));
     }

@@ -374,9 +374,13 @@ impl Aftermath {
             (SLOWEST * behind).min(2 * LONGEST_UNKNOWN)
         } else if stall.is_still_fast() || has_only_kept_pace {
             SECOND
+        } else if behind == 0 && stall.was_silent() {
+            // The slowest drain may be a little slower still.
+            stall.ran / 8
         } else {
             return;
         };
+        let behind = behind.max((stall.ran / 8 / SLOWEST).min(QUICK));
         *self = Self { backlog: behind.max(self.backlog(now)), until: self.until.max(now + lasts) };
     }
 

@@ -5,6 +5,7 @@
 //! for what is left of the silence when a queue has stopped draining.
 
 use super::{HABIT, HELD_OVER, Heard, LULL, QUICK, SLOWEST, Taken};
+use crate::clock::STEADY;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// Arrivals that gain this much on their stamps come from a queue. Jitter is less.
@@ -20,8 +21,9 @@ pub(super) struct Unseen {
     lasts: Ms,
     /// The distance of the arrivals from the stamps after it.
     distance: Ms,
-    /// The agent's samples in a millisecond before it.
+    /// The agent's samples in a millisecond before it, and just before it if it sends at once.
     pace: f32,
+    latest_pace: f32,
     /// The samples since it began, and the time that the agent's clock has shown.
     samples: usize,
     passed: Ms,
@@ -36,13 +38,20 @@ pub(super) struct Unseen {
 }
 
 impl Unseen {
-    pub(super) fn new(length: Ms, heard: &Heard, passed: Ms, usual_gap: Ms, pace: f32) -> Self {
+    pub(super) fn new(
+        length: Ms,
+        heard: &Heard,
+        passed: Ms,
+        usual_gap: Ms,
+        [pace, latest_pace]: [f32; 2],
+    ) -> Self {
         let (lasts, passed) = (SLOWEST * (length + (passed - usual_gap).max(0)), passed.min(usual_gap));
         Self {
             length,
             lasts: lasts.max(SHORTEST),
             distance: heard.arrived - heard.reading,
             pace,
+            latest_pace: if usual_gap <= STEADY { latest_pace } else { 0.0 },
             samples: 0,
             passed,
             drained_at: if heard.gained_since > DRAINED { passed } else { LONG_AGO },
@@ -89,8 +98,10 @@ impl Unseen {
         let late = (heard.arrived - heard.sent).clamp(0, self.length);
         let (Span { from, to }, early) = (taken.surely, self.length - late);
         // A short one gets no more slack than a weak flood bears, and the rest is caution.
+        // A flood that goes on as it had begun shows no backlog either.
+        let goes_on = self.samples as f32 <= USUAL * self.latest_pace * (self.passed + STEADY / 2) as f32;
         let most = match self.length {
-            _ if self.is_calm => 0,
+            _ if self.is_calm || (goes_on && !self.has_stalled) => 0,
             short if short <= 2 * QUICK => (HELD_OVER.0 - (to - from)).max(0),
             long => long,
         };

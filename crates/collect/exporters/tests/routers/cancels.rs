@@ -131,5 +131,5 @@ pub(crate) fn play_agent(dice: &mut Dice) -> Result<(), String> {
 
 #[test]
 fn an_agents_stall_beside_another_fault_blocks_nobody() {
-    for_each_seed((0..30).chain([50_000_096, 52_004_207, 52_001_811, 60_002_733]), play_agent);
+    for_each_seed((0..30).chain([50_000_096, 52_004_207, 52_001_811, 60_002_733, 20_464]), play_agent);
 }
