@@ -11,7 +11,7 @@ use crate::placer::TOLERANCE;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// Two poor crystals part by this much in two rounds.
-const DRIFT: Ms = 4;
+pub(super) const DRIFT: Ms = 4;
 /// The estimate follows a small rise after about this long.
 const RISEN_IN: Ms = 3 * SECOND;
 
@@ -99,11 +99,11 @@ impl Clock {
 
     /// Takes at once what has passed for drift.
     #[cold]
-    fn follow_rise(&mut self, lag: Ms, now: Ms) {
+    pub(super) fn follow_rise(&mut self, lag: Ms, now: Ms) {
         let places_records = self.front.is_some() || !self.dial.whole_seconds;
         if places_records && self.target() - self.placement.offset > TOLERANCE {
             self.placement.rise_to(self.target(), lag);
-            let to = self.steps.followed_by(LONG_AGO, self.grain()).max(now);
+            let to = self.followed_by(now);
             self.steps.spoil_doubted(Span { from: now - RISEN_IN, to }, lag, now);
         }
     }

@@ -173,7 +173,7 @@ impl Disturbance {
     pub(super) fn observe_front(&mut self, front: &Front, offset: Offset, now: Ms) {
         let (late, is_calm) = (front.deviation, self.ends.is_none());
         let is_late = self.ends.is_none()
-            && late > 2 * HARMLESS
+            && late > 2 * HARMLESS + front.unevenness()
             && front.surprise(late - STEADY, front.rate()) > 2 * LUCK;
         let is_early = front.is_hurried() || front.has_gained();
         if is_late || is_early {
@@ -182,7 +182,7 @@ impl Disturbance {
         if is_early && is_calm {
             self.usual_lag = front.earlier_distance() - offset;
         }
-        if front.is_hurried() || (is_early && offset - front.distance() > STEADY) {
+        if front.is_hurried() {
             self.note_trouble(now);
             self.note_unsteady(now);
         }

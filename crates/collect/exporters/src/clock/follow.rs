@@ -4,7 +4,7 @@
 //! told from a delay. A delay begins with a pause or grows by degrees, and leaves flows in their order. A wrong guess
 //! here misplaces records or keeps windows partial, and cannot cause a block.
 
-use super::band::Band;
+use super::band::{Band, DRIFT};
 use super::crowding::Crowding;
 use super::estimate::{Bounds, Estimate};
 use super::fence::{COARSE_SLEW, QUICK_SLEW, SLEW};
@@ -35,6 +35,7 @@ impl Clock {
         let is_calm = !(self.disturbance.is_on() && self.steps.has_paused(now));
         self.estimate.observe(bounds, self.coarseness().max(STEADY - 1), is_calm, now);
         self.disturbance.observe_bounds(bounds, now);
+        self.steps.note_distance(bounds.high, now);
         let fall = before - self.estimate.offset;
         self.observe_move(bounds.low, -fall, beat, arrival);
         match (self.estimate.late_since, was_late) {
@@ -67,11 +68,19 @@ impl Clock {
             let unused = if self.has_samples() { (beat.advance - self.usual_pause).min(fall) } else { fall };
             self.placement.close_gap(unused, self.dial.newest, beat.advance, now);
         }
+        // The estimate takes a lateness of up to a pause for drift. Ticks that are seen this closely soon prove a real step.
+        if late > STEADY + DRIFT
+            && self.estimate.late_since.is_none()
+            && self.front.is_some()
+            && self.coarseness() < SECOND / 2
+        {
+            self.steps.note_late(late, now - self.grain(), now);
+        }
         if self.estimate.is_draining() || late > STEADY {
             self.steps.prolong(now);
         }
         if bounds.high - self.estimate.offset < STEADY {
-            self.steps.note_on_time(now);
+            self.steps.note_on_time();
         }
     }
 
@@ -88,7 +97,6 @@ impl Clock {
     #[cold]
     fn observe_late(&mut self, late: Ms, since: Ms, beat: Beat, now: Ms) {
         self.disturbance.extend(now, now + MEMORY);
-        self.steps.note_growth(late, STEADY + self.coarseness(), now);
         self.steps.note_late(late, since - self.grain() - STEADY, now);
         let stood = if self.dial.whole_seconds { 0 } else { beat.pause.min(self.usual_pause) - beat.advance };
         self.steps.stood.observe(stood + if stood > HARMLESS { self.steps.stood.get() } else { 0 }, now);
@@ -136,9 +144,14 @@ impl Clock {
         self.front.iter_mut().for_each(|front| front.follow(late));
         self.disturbance.follow(late - rise);
         self.placement.rise_to(self.estimate.offset, lag);
-        let to = self.steps.followed_by(since, self.grain()).max(now);
+        let to = self.followed_by(now).max(since - self.grain() + FOLLOWED_IN);
         self.steps.spoil_doubted(Span { from: now, to }, lag, now);
         self.steps.settle(now);
+    }
+
+    /// Until when the rise that has just been taken spoils windows.
+    pub(super) fn followed_by(&self, now: Ms) -> Ms {
+        self.steps.followed_by(self.estimate.offset + -self.coarseness()).max(now)
     }
 
     /// Whether a lateness is the clock's doing.
@@ -221,7 +234,7 @@ impl Clock {
         let steady = STEADY + self.coarseness().min(PATH);
         let tolerated = match blur {
             // A step that hid in a delay shows only as a small fall at the delay's end.
-            0 if risen > steady || ((is_doubted || risen > 0) && self.steps.was_late(now)) => EXACT,
+            0 if risen > steady || ((is_doubted || risen > 0) && self.steps.was_unsteady(now)) => EXACT,
             0 => steady,
             // A cache's front leaps whenever a flow leaves early.
             _ if 2 * lag < 3 * self.usual_pause

@@ -7,7 +7,7 @@
 
 use super::order::Order;
 use super::scale::{Offset, Stamp};
-use super::{EXACT, HARMLESS, STEADY};
+use super::{EXACT, HARMLESS, LATE_SIGN, STEADY};
 use crate::pace::RecentMax;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::usual::Usual;
@@ -39,10 +39,11 @@ pub(super) struct Ends {
     pub(super) latest: Stamp,
     pub(super) earliest: Stamp,
     /// The furthest that one ended behind the front, and ahead of it.
-    behind: Ms,
+    pub(super) behind: Ms,
     leap: Ms,
     pub(super) records: Ms,
-    pub(super) any_unbelievable: bool,
+    /// The latest end that is not believable, relative to the header.
+    pub(super) unbelievable: Option<Ms>,
 }
 
 impl Ends {
@@ -54,8 +55,7 @@ impl Ends {
         believable: Span,
         front: Option<&Front>,
     ) -> Self {
-        let (mut latest, mut behind, mut leap, mut records, mut any_unbelievable) =
-            (LONG_AGO, 0, 0, 0, false);
+        let (mut latest, mut behind, mut leap, mut records, mut unbelievable) = (LONG_AGO, 0, 0, 0, None);
         let mut earliest = believable.to;
         let mut front = front.map_or(LONG_AGO, |front| front.stamp - header);
         for end in ends {
@@ -64,10 +64,10 @@ impl Ends {
                 (front, latest, records) = (front.max(end), latest.max(end), records + 1);
                 earliest = earliest.min(end);
             } else {
-                any_unbelievable = true;
+                unbelievable = unbelievable.max(Some(end));
             }
         }
-        Self { latest: header + latest, earliest: header + earliest, behind, leap, records, any_unbelievable }
+        Self { latest: header + latest, earliest: header + earliest, behind, leap, records, unbelievable }
     }
 
     pub(super) fn latest(&self) -> Option<Stamp> {
@@ -110,9 +110,14 @@ pub(super) struct Front {
     stamp: Stamp,
     pub(super) arrived: Ms,
     moved_at: Ms,
+    on_time_at: Ms,
     /// By how much a burst may come sooner than the usual pause.
     usual_sooner: Usual,
     soon_at: Ms,
+    /// The pause before the last burst, and by how much one differs from the next.
+    last_pause: Ms,
+    unevenness: Usual,
+    most_uneven: RecentMax,
     /// By how much the last datagram left it later than usual.
     pub(super) deviation: Ms,
     /// By how much that datagram's oldest flow was older than usual.
@@ -136,9 +141,11 @@ pub(super) struct Front {
     /// The greatest disorder of the present round, and that of earlier ones. A step or two hardly raise the latter.
     round: (Ms, Ms),
     usual_disorder: Option<RecentMax>,
+    /// That of a middling second, which no fault raises.
+    lasting_disorder: Usual,
     pub(super) receded: Recession,
     fallen: Option<Fallen>,
-    /// When one last fell so far that a step could do harm.
+    /// When one last fell so far, or it stood still for so long, that a step could do harm.
     pub(super) fell_at: Ms,
     /// Its least distance from arrival in this round, and in the one before.
     nearest: [Offset; 2],
@@ -154,9 +161,13 @@ impl Front {
             stamp,
             arrived,
             moved_at: arrived,
+            on_time_at: arrived,
             deviation: 0,
             aged: 0,
             soon_at: LONG_AGO,
+            last_pause: 0,
+            unevenness: Usual::new(arrived),
+            most_uneven: RecentMax::new(6 * MEMORY, arrived),
             usual_sooner: Usual::new(arrived),
             leapt_at: LONG_AGO,
             spread: 0,
@@ -170,6 +181,7 @@ impl Front {
             gap: Usual::new(arrived),
             round: (arrived, 0),
             usual_disorder: None,
+            lasting_disorder: Usual::new(arrived),
             fallen: None,
             fell_at: LONG_AGO,
             receded: Recession { at: LONG_AGO, by: 0 },
@@ -193,6 +205,9 @@ impl Front {
         let (Ends { latest, earliest, behind, leap, records, .. }, before) = (ends, self.stamp);
         let (pause, advance) = ((arrived - self.arrived).max(0), (latest - before).max(0));
         if 4 * pause > usual_pause {
+            let last = std::mem::replace(&mut self.last_pause, pause);
+            self.unevenness.observe((pause - last).abs().min(last), arrived);
+            self.most_uneven.observe(self.unevenness.get(), arrived);
             self.end_burst(pause <= usual_pause + STEADY, self.rate() * usual_pause > 2 * SURE * SECOND);
         }
         let gap = if latest.0 % SECOND == 0 { advance } else { advance / records.max(1) };
@@ -243,20 +258,27 @@ impl Front {
         }
     }
 
-    /// Takes the disorder of such a datagram.
-    pub(super) fn observe_overtaken(&mut self, ends: Ends, arrived: Ms) {
-        self.disorder.observe(ends.behind.min(WIDEST), arrived);
+    /// Takes a disorder that it has not seen itself.
+    pub(super) fn note_disorder(&mut self, behind: Ms) {
+        self.disorder.observe(behind.min(WIDEST), self.arrived);
     }
 
     /// A path that is catching up brings a timer's bursts `sooner`, and can so hide the front's standing still. A flood
     /// brings full datagrams sooner too, so only bursts of several datagrams count.
     fn observe_deviation(&mut self, sooner: Ms, usual_pause: Ms) {
         let is_timer = self.rate() * usual_pause > FULL_DATAGRAM * SECOND;
-        if is_timer && sooner > self.usual_sooner.get() + HARMLESS {
+        if is_timer && sooner > self.usual_sooner.get() + HARMLESS + self.leeway() {
             self.soon_at = self.arrived;
         }
         self.usual_sooner.observe(sooner, self.arrived);
         self.deviation = self.distance() - self.usual_distance();
+        self.on_time_at = if self.deviation <= CREDIT { self.arrived } else { self.on_time_at };
+    }
+
+    /// Whether it stands still, but was on time after the burst that `arrived` then.
+    pub(super) fn has_stood_only_since(&self, arrived: Ms) -> bool {
+        arrived <= self.on_time_at
+            && self.suspicion.is_some_and(|suspicion| suspicion.since - arrived > HARMLESS)
     }
 
     /// Whether it has leapt since then, and the flows that followed have not stayed behind as a cache's do.
@@ -266,7 +288,7 @@ impl Front {
 
     /// Whether flows in order have become older than a steady router or chance allows.
     pub(super) fn has_aged(&self) -> bool {
-        self.aged > 2 * HARMLESS && self.is_ordered() && self.odds(self.aged) > LUCK
+        self.aged > 2 * HARMLESS + self.leeway() && self.is_ordered() && self.odds(self.aged) > LUCK
     }
 
     /// Whether the last burst beat its timer.
@@ -299,7 +321,8 @@ impl Front {
         }
     }
 
-    /// Looks for the marks of a cache: flows far apart, or one that leaves early while the others stay as old as ever.
+    /// Looks for the marks of a cache: flows far apart, less so in uneven scans, or one that leaves early while the others
+    /// stay as old as ever.
     fn observe_order(
         &mut self,
         Ends { earliest, behind, leap, .. }: Ends,
@@ -319,6 +342,7 @@ impl Front {
         let oldest = Offset::between(earliest, self.arrived);
         let is_no_luck = |gain| behind > self.most_disorder() || self.surprise(gain, self.rate()) > 2 * LUCK;
         if behind > WIDEST + pause + late
+            || (self.lasting_disorder.get() > SECOND && self.unevenness.get() > HARMLESS)
             || (!may_mislead && self.order.lone_gain(oldest, late, self.arrived).is_some_and(is_no_luck))
         {
             self.order.note_cache(self.arrived);
@@ -334,6 +358,7 @@ impl Front {
 
     fn observe_disorder(&mut self, behind: Ms, is_on_time: bool, now: Ms) {
         self.disorder.observe(behind, now);
+        self.lasting_disorder.observe(behind, now);
         let most = if self.is_ordered() { self.most_disorder() } else { Ms::MAX };
         if behind > most {
             self.fallen =
@@ -369,6 +394,21 @@ impl Front {
     /// See [`Order`].
     pub(super) fn is_ordered(&self) -> bool {
         self.order.is_kept(self.arrived)
+    }
+
+    /// By how much its pauses usually differ, beyond a path's jitter.
+    pub(super) fn unevenness(&self) -> Ms {
+        (self.most_uneven.get() - EXACT).max(0)
+    }
+
+    /// By how much a burst may be early or late with no fault, short of a silence. A cache is scanned when its router has
+    /// time. That shows in uneven pauses, or in flows that leave over a second out of order, as the shortest timeouts make them.
+    pub(super) fn leeway(&self) -> Ms {
+        if self.lasting_disorder.get() > SECOND || !self.is_ordered() {
+            SECOND + self.usual_pause
+        } else {
+            (8 * self.unevenness()).min(self.usual_pause)
+        }
     }
 
     /// How far behind it flows have lately ended.
@@ -441,6 +481,13 @@ impl Front {
         }
         if now - self.arrived < HARMLESS && self.suspicion.is_none_or(|suspicion| suspicion.since == now) {
             self.usual_standing.observe(self.standing, now);
+        }
+        // Among flows in no order it returns within a burst or two, which the end of a delay can bring about.
+        if self.is_behind()
+            && self.disorder.get() > LATE_SIGN.0
+            && self.surprise(self.standing, self.rate()) >= LUCK
+        {
+            self.fell_at = now;
         }
         let patience = PATIENCE + if is_heard { 0 } else { GRACE };
         let wait = self.suspicion.take_if(|suspicion| now - suspicion.since >= patience)?;

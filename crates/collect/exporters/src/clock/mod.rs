@@ -347,18 +347,20 @@ impl Clock {
             if order == Order::Next {
                 self.disturbance.note_unsteady(now);
             }
-            let ends = self.read_ends(header, ends, BELIEVABLE, now);
+            let ends = Ends::read(header, ends, BELIEVABLE, self.front.as_ref());
+            self.observe_ends(header, ends, BELIEVABLE, now);
             self.observe_overtaken(ends, arrival);
             return;
         }
         let beat = Beat { pause: now - self.dial.newest_arrived, advance: header - self.dial.newest };
-        self.observe_pause(beat.pause, arrival);
-        self.dial.advance(header, now);
-        self.front.take_if(|_| runs_back);
         // A pause can hide a step back from the header. Flows from before it end after their header, but not after now.
         let ahead = if runs_back { 0 } else { now - self.estimate.offset.moment_of(header) };
         let believable = Span { to: ahead.max(BELIEVABLE.to), ..BELIEVABLE };
-        let ends = self.read_ends(header, ends, believable, now);
+        let ends = Ends::read(header, ends, believable, self.front.as_ref().filter(|_| !runs_back));
+        self.observe_pause(beat.pause, ends, arrival);
+        self.dial.advance(header, now);
+        self.front.take_if(|_| runs_back);
+        self.observe_ends(header, ends, believable, now);
         let latest_end = self.observe_flows(ends, ahead, now);
         if !self.dial.whole_seconds || self.dial.tick_seen_within() <= STEADY {
             self.starting_until = None;
@@ -374,29 +376,37 @@ impl Clock {
         } else {
             self.estimate = Estimate::new(bounds, now);
         }
-        if self.front.is_some() {
-            self.steps.observe_offset(self.estimate.offset, self.blur(), lag, now);
+        if let Some(front) = &self.front {
+            // No flow ends after it has arrived. Some routers always say so, which is no news.
+            let [ahead, before] =
+                [front.distance(), front.earlier_distance()].map(|it| self.estimate.offset - it);
+            if self.dial.whole_seconds && ahead - before.max(0) > STEADY {
+                self.disturbance.note_trouble(now);
+                self.disturbance.note_unsteady(now);
+            }
+            if self.steps.observe_offset(self.estimate.offset, self.blur(), lag, now) && self.blur() == 0 {
+                self.follow_rise(lag, now);
+            }
         }
         self.await_sign(now);
     }
 
-    #[inline(always)]
-    fn read_ends(
-        &mut self,
-        header: Stamp,
-        ends: impl Iterator<Item = Ms>,
-        believable: Span,
-        now: Ms,
-    ) -> Ends {
-        let ends = Ends::read(header, ends, believable, self.front.as_ref());
-        if ends.any_unbelievable {
+    /// Takes what a datagram's flows say, in whatever order it came.
+    #[inline]
+    fn observe_ends(&mut self, header: Stamp, ends: Ends, believable: Span, now: Ms) {
+        if let Some(end) = ends.unbelievable {
             let from = if now - self.unbelievable.to < HABIT { self.unbelievable.from } else { now };
             self.unbelievable = Span { from, to: now };
+            // Only a step back makes a flow end after its header, unless that is the router's habit.
+            let is_step = end >= believable.to && now - from < 2 * SECOND && from - self.first_heard > MEMORY;
+            if let Some(front) = self.front.as_mut().filter(|_| is_step) {
+                front.note_disorder(header + end - ends.earliest.min(header));
+                self.disturbance.note_unsteady(now);
+            }
         }
         if ends.records > 0 {
             self.crowding.observe(ends);
         }
-        ends
     }
 
     /// A backlog that comes in no order may show a step back only in the datagrams that were overtaken.
@@ -408,12 +418,12 @@ impl Clock {
             self.disturbance.note_unsteady(now);
         }
         if self.disturbance.is_on() || self.disturbance.is_near_a_fault(now, lag) || front.has_gained() {
-            front.observe_overtaken(ends, now);
+            front.note_disorder(ends.behind);
         }
         self.await_sign(now);
     }
 
-    fn observe_pause(&mut self, pause: Ms, Arrival { at: now, pause: usual, lag, .. }: Arrival) {
+    fn observe_pause(&mut self, pause: Ms, ends: Ends, Arrival { at: now, pause: usual, lag, .. }: Arrival) {
         // The pauses that a delay makes are not usual.
         self.usual_pause =
             if self.estimate.late_since.is_some() { usual.min(self.usual_pause) } else { usual };
@@ -429,9 +439,18 @@ impl Clock {
                 .map_or(now, behind);
         }
         self.steps.note_pause(unusual, now);
-        // A thin stream often has nothing to send.
-        let were_due = self.front.as_ref().is_none_or(|front| pause * front.rate() > SURE * SECOND);
-        if unusual > HARMLESS && (were_due || self.disturbance.is_troubled(now)) {
+        // A thin stream often has nothing to send, and its next flows are then no older than usual.
+        let have_waited = |front: &Front| {
+            ends.records == 0
+                || 2 * front.order.aged(Offset::between(ends.earliest, now)) > unusual.min(HARMLESS)
+        };
+        let were_due = self
+            .front
+            .as_ref()
+            .is_none_or(|front| pause * front.rate() > SURE * SECOND && have_waited(front));
+        if unusual > HARMLESS + self.front.as_ref().map_or(0, Front::leeway)
+            && (were_due || self.disturbance.is_troubled(now))
+        {
             if were_due {
                 self.disturbance.note_trouble(now);
             }
@@ -441,6 +460,11 @@ impl Clock {
             // A backlog that takes longer than this to drain is too slow to hide anything.
             self.disturbance.extend(now, now + 2 * SECOND + 4 * unusual.min(MEMORY));
             self.steps.doubt(now - pause, now, if self.dial.whole_seconds { AFTERMATH } else { 0 });
+            // A step that no tick has measured yet may take this delay into the offset.
+            if self.front.is_some() && self.dial.whole_seconds && now - pause < self.disturbance.shaken_until
+            {
+                self.steps.absorb(now);
+            }
         }
     }
 
@@ -537,6 +561,10 @@ impl Clock {
         let Some(front) = self.front.as_ref().filter(|_| is_near_a_fault || self.disturbance.is_on()) else {
             return Doubt::default();
         };
+        // With steady headers only the front accuses. It is no witness in a cache, or against flows that came before it stood.
+        if !is_near_a_fault && (!front.is_ordered() || front.has_stood_only_since(arrived)) {
+            return Doubt::default();
+        }
         let by_headers = self.longest_step(arrived);
         let hidden = if is_near_a_fault { self.longest_hidden_step(front, arrived, lag) } else { 0 };
         if arrived <= self.disturbance.stepped_until {
@@ -545,11 +573,8 @@ impl Clock {
         let late = self.disturbance.lateness(front, self.estimate.offset);
         let mut stretch = front.reach();
         let seen = if !front.is_ordered() {
-            // With no other trouble, it has only just been taken for a cache, and that may be wrong if its flows are close.
-            let late = if front.reach() > WIDEST { 0 } else { late };
-            let step = if self.disturbance.is_troubled(arrived) { by_headers } else { late.min(by_headers) };
-            stretch = step.min(stretch.max(SECOND));
-            step
+            stretch = by_headers.min(stretch.max(SECOND));
+            by_headers
         } else if arrived <= self.disturbance.shaken_until {
             stretch += self.disturbance.unfenced;
             stretch
@@ -583,7 +608,8 @@ impl Clock {
     #[inline]
     fn fence_at(&self, arrived: Ms) -> Fence {
         let fence = self.placement.fence;
-        if arrived > self.disturbance.stepped_until || self.estimate.late_since.is_none() {
+        let is_late = || self.estimate.late_since.is_some() || self.lateness() - self.grain() > STEADY;
+        if arrived > self.disturbance.stepped_until || !is_late() {
             return fence;
         }
         let earliest = self.steps.unsent_from;

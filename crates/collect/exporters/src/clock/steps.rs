@@ -16,6 +16,9 @@ pub(super) const FOLLOWED_IN: Ms = 4_900;
 pub(super) const AFTERMATH: Ms = 2 * SECOND;
 /// After a step that met a delay, windows wait this long for the fall that shows the delay's end.
 const ABSORBED: Ms = 8_500;
+/// Distances that are this close are remembered as one, and so are all beyond this many.
+const ALIKE: Ms = 10;
+const MOST_DISTANCES: usize = 512;
 
 pub(super) struct Steps {
     /// The traffic sent from its start on is in doubt. The doubt is over at its end.
@@ -30,10 +33,8 @@ pub(super) struct Steps {
     /// When a datagram last came late, and the most that one has been late since they began to be.
     late_at: Ms,
     pub(super) latest: Ms,
-    /// The lateness when it last grew, and when that was. A delay that adds to a step is a disturbance of its own.
-    grown: (Ms, Ms),
-    /// When a datagram last came on time, and when one last did before a lateness.
-    on_time_at: [Ms; 2],
+    /// The datagrams that came sooner than all since, oldest first. Each has the most that its distance was, and its arrival.
+    soonest: Vec<(Offset, Ms)>,
     /// The longest that stamps have lately stood still while datagrams kept their pace.
     pub(super) stood: RecentMax,
     /// The offset by which the doubted records have been placed, and up to when steps have spoiled windows.
@@ -54,8 +55,7 @@ impl Steps {
             paused: 0,
             late_at: LONG_AGO,
             latest: 0,
-            grown: (0, LONG_AGO),
-            on_time_at: [LONG_AGO; 2],
+            soonest: Vec::new(),
             stood,
             assumed: None,
             stepped_until: LONG_AGO,
@@ -91,9 +91,10 @@ impl Steps {
         }
     }
 
-    /// Whether a datagram has lately been late, so that the router is not steady.
-    pub(super) fn was_late(&self, now: Ms) -> bool {
+    /// Whether a datagram has lately been late, or a step has met the present doubt.
+    pub(super) fn was_unsteady(&self, now: Ms) -> bool {
         now - self.late_at < ABSORBED
+            || self.doubted_since(now).is_some_and(|since| since <= self.stepped_until)
     }
 
     /// Whether a pause may be why datagrams are late.
@@ -103,27 +104,30 @@ impl Steps {
 
     /// A datagram has come on time, so no earlier pause explains a later lateness.
     #[inline]
-    pub(super) fn note_on_time(&mut self, now: Ms) {
-        (self.paused, self.latest, self.grown.0, self.on_time_at[0]) = (0, 0, 0, now);
+    pub(super) fn note_on_time(&mut self) {
+        (self.paused, self.latest) = (0, 0);
     }
 
-    /// A lateness that has shown `since` then is taken for a step. It may be a delay, so windows are spoiled for as long as
-    /// the earliest such step allows. Headers can have hidden that for their `grain`.
-    pub(super) fn followed_by(&self, since: Ms, grain: Ms) -> Ms {
-        (since.max(self.grown.1) - grain).max(self.on_time_at[1] + EXACT) + FOLLOWED_IN
+    #[inline]
+    pub(super) fn note_distance(&mut self, most: Offset, now: Ms) {
+        let kept =
+            self.soonest.iter().rposition(|(sooner, _)| most - *sooner > ALIKE).map_or(0, |last| last + 1);
+        let kept = kept.min(MOST_DISTANCES);
+        let most = self.soonest.get(kept).map_or(most, |(alike, _)| most.min(*alike));
+        self.soonest.truncate(kept);
+        self.soonest.push((most, now));
     }
 
-    pub(super) fn note_growth(&mut self, late: Ms, tolerated: Ms, now: Ms) {
-        self.grown.0 = self.grown.0.min(late);
-        if late > self.grown.0 + tolerated {
-            self.grown = (late, now);
-        }
+    /// A lateness is taken for a step that has raised the offset to `least` or more. It may be a delay, so windows are
+    /// spoiled for as long as the earliest such step allows. That came after the last datagram which was too soon for it.
+    pub(super) fn followed_by(&self, least: Offset) -> Ms {
+        let too_soon = self.soonest.iter().rfind(|(most, _)| least - *most > EXACT);
+        too_soon.map_or(LONG_AGO, |(_, arrived)| arrived + EXACT + FOLLOWED_IN)
     }
 
     /// A datagram is `late`, and a step back since `from` could be the cause.
     pub(super) fn note_late(&mut self, late: Ms, from: Ms, now: Ms) {
         (self.late_at, self.latest) = (now, self.latest.max(late));
-        self.on_time_at[1] = self.on_time_at[0];
         let from = from.min(now - late);
         self.doubt(if self.pause.to == now { from.min(self.pause.from) } else { from }, now, AFTERMATH);
     }
@@ -154,11 +158,12 @@ impl Steps {
 
     /// A delay that ends leaves the offset where it was. So if that moves while late datagrams are in doubt, their windows
     /// are spoiled, whatever has moved it. Until a step, whole seconds may still lower it by their `blur`.
+    /// Returns whether it has moved so.
     #[inline]
-    pub(super) fn observe_offset(&mut self, offset: Offset, blur: Ms, lag: Ms, now: Ms) {
+    pub(super) fn observe_offset(&mut self, offset: Offset, blur: Ms, lag: Ms, now: Ms) -> bool {
         let Some(assumed) = self.assumed.filter(|_| self.doubt.to > now) else {
             self.assumed = Some(offset);
-            return;
+            return false;
         };
         let has_stepped = self.stepped_until >= self.doubt.from;
         let fall = if has_stepped { TOLERANCE } else { blur.max(EXACT) };
@@ -171,8 +176,11 @@ impl Steps {
                 now
             };
             self.spoil_doubted(Span::at(to), lag, now);
+            self.absorb(now);
             self.assumed = Some(offset);
+            return true;
         }
+        false
     }
 
     /// Keeps up a doubt about a delay, since the delay has not yet drained.

@@ -40,6 +40,25 @@ fn a_flood_through_a_steady_cache_is_blocked_in_time() {
 }
 
 #[test]
+fn a_burst_is_blocked_however_unevenly_its_cache_is_scanned() {
+    for_each_seed((0..60).chain([316, 456, 1_711, 2_603, 3_175, 3_615]), check_burst);
+}
+
+/// With timeouts of a second, real softflowd's scans are 0.2 to 1.7 s apart, and pmacct's 0.1 to 0.6 s.
+pub(crate) fn check_burst(dice: &mut Dice) -> Result<(), String> {
+    let (scan, jitter) = dice.pick(&[(1_000, 800), (1_000, 800), (350, 300), (1_000, 1), (20, 1)]);
+    let cache = Cache { active: 1_000, idle: 1_000, scan, jitter, ..Cache::draw(dice) };
+    let from = WARM + dice.roll(0..5_000);
+    let export =
+        cache.run(dice, from + 8_000, |now| if (from..from + 1_000).contains(&now) { 150 } else { 0 });
+    let due = export.of_victim().iter().map(|record| record.at + 3_000).max();
+    match blocked_at(evidence(&export.rig), 100.0) {
+        at @ Some(_) if at <= due => Ok(()),
+        at => Err(format!("blocked at {at:?}, due at {due:?}: from {from}: {cache:?}")),
+    }
+}
+
+#[test]
 fn a_steady_caches_records_are_all_evidence_where_they_passed_and_its_windows_are_complete() {
     for_each_seed(0..150, check_steady_records);
 }
@@ -52,7 +71,11 @@ pub(crate) fn check_steady_records(dice: &mut Dice) -> Result<(), String> {
         for flow in rig.counted.iter().filter(|flow| truth[flow.number].0.start > WARM) {
             let record = truth[flow.number].0;
             let off = (flow.start - record.start).abs().max((flow.end - record.end).abs());
-            if !flow.is_evidence || flow.packets != record.packets || off > exact {
+            if !flow.is_evidence
+                || flow.slack.cautious().ms() > 0
+                || flow.packets != record.packets
+                || off > exact
+            {
                 return Err(format!("{}..{} was doubted, or is {off} off", record.start, record.end));
             }
         }
@@ -211,8 +234,7 @@ fn a_step_back_that_a_scans_header_hides_sends_a_steady_caches_burst_which_is_bl
 }
 
 #[test]
-#[should_panic(expected = "slack")]
-fn known_issue_a_steady_caches_records_have_no_slack() {
+fn a_steady_caches_records_have_no_slack() {
     let dice = &mut Dice::new(257);
     let cache = Cache { format: Format::Ipfix, active: 1_000, short_flows: 100, ..Cache::draw(dice) };
     let from = WARM + dice.roll(0..5_000);

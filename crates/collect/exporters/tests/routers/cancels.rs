@@ -47,6 +47,11 @@ pub(crate) fn check_step_beside_a_fault(dice: &mut Dice) -> Result<(), String> {
     play(dice).map(drop)
 }
 
+fn check_close_faults(dice: &mut Dice) -> Result<(), String> {
+    dice.is_close = true;
+    check_step_beside_a_fault(dice)
+}
+
 #[test]
 fn a_step_back_beside_another_fault_blocks_nobody_whom_a_steady_router_would_not() {
     for_each_seed(0..100, check_step_beside_a_fault);
@@ -65,9 +70,12 @@ fn a_step_back_blocks_nobody_near_a_fault_that_shows() {
 
 #[test]
 fn faults_that_cancel_in_every_header_send_a_steady_routers_flood_which_is_blocked() {
-    for seed in [60_000_243, 52_016_102] {
-        assert_eq!(play(&mut Dice::new(seed)), Ok(true), "seed {seed}");
-    }
+    assert_eq!(play(&mut Dice::new(60_000_243)), Ok(true));
+}
+
+#[test]
+fn a_flow_that_ends_after_its_header_shows_a_step_back() {
+    assert_eq!(play(&mut Dice::new(52_016_102)), Ok(false));
 }
 
 #[test]
@@ -89,6 +97,7 @@ fn no_steady_router_sends_a_step_back_that_a_header_shows() {
 fn three_quarters_is_not_blocked_just_before_a_fault_shows() {
     let seeds = [52_000_521, 52_016_308, 100_001_347, 100_002_917, 100_004_872, 100_009_631];
     for_each_seed(seeds.into_iter(), check_step_beside_a_fault);
+    for_each_seed([104_000_792, 104_003_306].into_iter(), check_close_faults);
 }
 
 #[test]
@@ -98,10 +107,10 @@ fn a_delay_does_not_make_flows_from_before_a_step_back_believable() {
 
 #[test]
 fn steps_back_that_are_longer_than_the_disorder_they_leave_block_nobody() {
-    for_each_seed([101_000_085, 101_003_779, 101_005_991, 101_006_072, 101_006_550].into_iter(), |dice| {
-        dice.is_close = true;
-        check_step_beside_a_fault(dice)
-    });
+    for_each_seed(
+        [101_000_085, 101_003_779, 101_005_991, 101_006_072, 101_006_550, 103_004_450].into_iter(),
+        check_close_faults,
+    );
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::detector::{Evidence, blocked_at, crossed_at, evidence};
 use crate::doubts::check_all_count;
 use crate::mix::{Dice, END, FAULTS, FOLLOWED_IN, Fault, Mix, Run, STEADY};
 use crate::rig::Counted;
-use crate::unshown::{Allowance, DRIFT};
+use crate::unshown::Allowance;
 
 /// What the victim has before a flood, in eighths of its limit.
 const USUAL: [i64; 3] = [0, 2, 6];
@@ -72,8 +72,14 @@ fn check_blocked_in(run: &Run, worth: i64, (from, due): (i64, i64), what: &str) 
     }
 }
 
+struct Miss {
+    why: String,
+    /// A steady IPFIX clock's step ahead has stretched the flood until chance explains its stamps.
+    is_stretched: bool,
+}
+
 /// Checks that a flood which ends is blocked within three seconds of its records arriving.
-fn check_burst(mix: &Mix, dice: &mut Dice, worth: i64, eighths: i64, length: i64) -> Result<(), String> {
+fn check_burst(mix: &Mix, dice: &mut Dice, worth: i64, eighths: i64, length: i64) -> Result<(), Miss> {
     let near_a_fault = mix.faults.first().map(|(at, _)| at + dice.roll(-3_000..4_000));
     let from = near_a_fault.filter(|_| dice.roll(0..4) > 0).unwrap_or_else(|| dice.roll(430..FAULTS.end));
     let (run, what) = flood(mix, dice, worth, eighths, from, length);
@@ -90,7 +96,7 @@ fn check_burst(mix: &Mix, dice: &mut Dice, worth: i64, eighths: i64, length: i64
     };
     let of_flood = run.truth().into_iter().filter(|sample| sample.start < from + length);
     check_blocked_in(&run, worth, (from, of_flood.map(|sample| sample.at).max().unwrap() + 3_000), &what)
-        .or_else(|why| if run.read_as_stamped().is_some_and(may_be_chance) { Ok(()) } else { Err(why) })
+        .map_err(|why| Miss { why, is_stretched: run.read_as_stamped().is_some_and(may_be_chance) })
 }
 
 #[test]
@@ -101,7 +107,7 @@ fn twice_a_limit_for_two_seconds_is_blocked_through_delays_that_keep_its_times()
 pub(crate) fn check_two_seconds(dice: &mut Dice) -> Result<(), String> {
     let mix = if dice.roll(0..4) == 0 { Mix::draw_steady(dice) } else { Mix::draw_delayed(dice) };
     let worth = dice.pick(&[20, 20, 100, 800]);
-    check_burst(&mix, dice, worth, 16, 2_000)
+    check_burst(&mix, dice, worth, 16, 2_000).map_err(|miss| miss.why)
 }
 
 #[test]
@@ -131,7 +137,16 @@ fn one_and_a_half_times_a_limit_for_one_second_is_blocked_at_any_phase() {
     for_each_seed(0..200, check_one_second);
 }
 
+/// It leaves out the stretched bursts, which are a known issue.
 pub(crate) fn check_one_second(dice: &mut Dice) -> Result<(), String> {
+    play_one_second(dice).or_else(|miss| if miss.is_stretched { Ok(()) } else { Err(miss.why) })
+}
+
+pub(crate) fn check_any_one_second(dice: &mut Dice) -> Result<(), String> {
+    play_one_second(dice).map_err(|miss| miss.why)
+}
+
+fn play_one_second(dice: &mut Dice) -> Result<(), Miss> {
     let mix = Mix::draw_steady(dice);
     let worth = dice.pick(&[100, 145, 150, 800]);
     check_burst(&mix, dice, worth, 12, 1_000)
@@ -372,10 +387,7 @@ fn unseen(run: &Run, fault: usize) -> Allowance {
         _ => 0,
     };
     // A move too small to show as a step is made up as drift is, which a coarse exporter may never allow.
-    // Whole seconds leave a pause of the old distance unknown too.
-    let is_path = matches!(kind, Fault::DelayEnds { .. }) && mix.format == Format::Ipfix && !mix.is_coarse();
-    let is_drift = size <= mix.unseen() + if is_path { mix.pauses.end + DRIFT } else { 0 }
-        && !matches!(kind, Fault::Stall { .. });
+    let is_drift = size <= mix.unseen() && !matches!(kind, Fault::Stall { .. });
     let made_up = if is_drift { if mix.is_coarse() { END } else { FOLLOWED_IN } } else { 0 };
     let follows_a_stall = || {
         let mut faults = mix.faults.iter().zip(&run.disturbances);

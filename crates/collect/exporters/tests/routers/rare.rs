@@ -6,8 +6,8 @@ use crate::agents::check_flood_after_flood;
 use crate::caches::{check_cache_that_steps, check_steady_cache, check_steady_records};
 use crate::mix::Dice;
 use crate::mixes::{
-    check_disturbed_windows, check_lasting_when_disturbed, check_one_second, check_prompt_detection,
-    check_steady_windows, check_three_quarters, check_two_seconds,
+    check_any_one_second, check_disturbed_windows, check_lasting_when_disturbed, check_one_second,
+    check_prompt_detection, check_steady_windows, check_three_quarters, check_two_seconds,
 };
 use crate::worlds::check_in_any_trouble;
 
@@ -46,7 +46,7 @@ replay! {
     a_small_step_ahead_is_no_late_turn: check_one_second(32_000_126, Sflow);
     a_burst_as_an_agent_begins_is_blocked: check_one_second(50_002_217);
     a_new_caches_first_round_hides_no_burst: check_one_second(50_001_759);
-    a_burst_that_a_hidden_step_stretches_is_judged_by_its_stamps: check_one_second(44_002_920, Ipfix);
+    known_issue_one_second_is_blocked_though_a_step_stretches_it: check_any_one_second(44_002_920, Ipfix) => "blocked at None";
     known_issue_a_lasting_flood_is_blocked_in_time_12019644: check_lasting_when_disturbed(12_019_644) => "due at";
     a_lasting_flood_is_blocked_in_time_12016829: check_lasting_when_disturbed(12_016_829);
     known_issue_a_lasting_flood_is_blocked_in_time_10013992: check_lasting_when_disturbed(10_013_992) => "due at";
@@ -65,6 +65,11 @@ replay! {
     a_coarse_clocks_lateness_is_doubted_while_it_is_proved: check_disturbed_windows(100_006_635, Ipfix);
     a_fall_spoils_the_windows_of_records_that_waited: check_in_any_trouble(101_002_397, Ipfix);
     a_move_that_no_header_shows_is_placed_as_its_twins_must_be: check_disturbed_windows(60_007_780);
+    a_delay_that_is_taken_for_a_step_late_spoils_the_next_window: check_disturbed_windows(103_008_203, Ipfix);
+    a_step_back_that_a_slow_timer_half_hides_revises_no_window: check_in_any_trouble(103_002_311, Ipfix);
+    the_rest_of_a_step_that_a_stall_hid_is_taken_at_once: check_disturbed_windows(104_004_925, Ipfix);
+    a_delay_that_a_step_takes_into_the_offset_keeps_its_doubt: check_disturbed_windows(104_007_579, Ipfix);
+    a_step_that_passes_for_a_coarse_clocks_drift_spoils_windows: check_disturbed_windows(104_009_628, Ipfix);
     a_step_back_in_a_stall_leaves_earlier_windows_right: check_disturbed_windows(50_010_643);
     a_step_in_a_backlog_spoils_all_of_its_windows: check_disturbed_windows(51_005_397);
     a_rise_that_is_followed_in_parts_spoils_windows: check_disturbed_windows(51_008_717);
@@ -115,7 +120,7 @@ replay! {
     a_front_that_is_early_by_luck_on_a_slow_timer_hides_no_burst: check_one_second(42_003_303, Ipfix);
     a_new_streams_growing_disorder_hides_no_burst: check_one_second(42_002_026, Ipfix);
     two_seconds_are_blocked_42009006: check_two_seconds(42_009_006, Ipfix);
-    known_issue_a_steady_caches_windows_are_complete: check_steady_records(44_000_436) => "window 43";
+    a_steady_caches_windows_are_complete: check_steady_records(44_000_436);
     three_quarters_is_not_blocked_44002024: check_three_quarters(44_002_024, Ipfix);
     a_path_that_slows_in_an_agents_flood_does_not_hide_it: check_two_seconds(20_582, Sflow);
     a_queue_in_a_delay_hides_no_agents_flood: check_two_seconds(70_001_545);

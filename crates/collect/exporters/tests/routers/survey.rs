@@ -32,6 +32,8 @@ const OTHERS: &[Check] = &[
     ("agents", worlds::check_agent),
     ("starved", worlds::check_starved),
     ("agent_stalls", cancels::play_agent),
+    ("stretched_burst", mixes::check_any_one_second),
+    ("cache_burst", caches::check_burst),
     ("cache_steps", caches::check_cache_that_steps),
     ("cache_nine_tenths", caches::check_steady_cache),
     ("cache_records", caches::check_steady_records),

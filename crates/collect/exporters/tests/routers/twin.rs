@@ -9,9 +9,6 @@ use crate::detector::Evidence;
 use crate::mix::{FOLLOWED_IN, STEADY};
 use crate::wire::{Head, Item, encode};
 
-/// A router may read its clock for a header, and then add flows that end within this time.
-const WRITING: i64 = 50;
-
 /// A datagram as it was written, and when it arrived.
 pub(crate) struct Sent {
     pub(crate) arrived: i64,
@@ -50,7 +47,7 @@ fn traffic(sent: &[Sent], timer: i64, until: i64) -> Option<Vec<Evidence>> {
         let bounds = (least.max(first - it.arrived), most.min(last - it.arrived));
         let fits = bounds.0 - bounds.1 <= STEADY
             && next - it.arrived <= timer + STEADY
-            && it.items.iter().all(|item| item.start <= item.end && item.end <= last + WRITING);
+            && it.items.iter().all(|item| item.start <= item.end && item.end <= last);
         if fits {
             ((least, most), next) = (bounds, it.arrived);
         }
