@@ -5,7 +5,7 @@ use std::sync::Arc;
 use floodwall_api::Error;
 use floodwall_api::traffic::{Breakdown, Period, Report, Row};
 use floodwall_model::{ClassSet, Epoch, NodeName, Protocol, Role, Time};
-use floodwall_rules::{Block, Command, Withdrawal};
+use floodwall_rules::{Block, Command, Context, Decider, Rule, Withdrawal};
 use floodwall_sketch::{By, Question, Scope};
 use ipnet::IpNet;
 use rand::Rng;
@@ -73,9 +73,7 @@ impl Clients {
         self.ask(
             cluster,
             |record| &mut record.listings,
-            |api| async move {
-                Some(api.controller.read(|_, context| context.ledger.rules().cloned().collect()).await.ok())
-            },
+            |api| async move { Some(api.controller.read(list_rules).await.ok()) },
         );
         // The newest that must have settled, or any other that must still exist.
         let any_age = self.rng.random_range(0..115);
@@ -167,6 +165,13 @@ pub(crate) fn spare_targets(script: &Script) -> Vec<IpNet> {
     let rows = script.plan.customers.rows().iter().filter(|row| row.customer.starts_with("customer"));
     let prefixes = rows.map(|row| row.prefix).filter(|prefix| prefix.prefix_len() < 32);
     prefixes.map(|prefix| prefix.addr().into()).collect()
+}
+
+fn list_rules(decider: &Decider, context: Context<'_>) -> Vec<Arc<Rule>> {
+    for rule in context.ledger.rules() {
+        tracing::debug!("{} is held: {:?}", rule.target(), decider.view(rule, context).held);
+    }
+    context.ledger.rules().cloned().collect()
 }
 
 /// The handlers of windows begin with this.

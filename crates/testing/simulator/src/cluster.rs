@@ -13,7 +13,6 @@ use tokio::task::JoinSet;
 use tracing::Instrument;
 
 use crate::STEP_MS;
-use crate::disturbances::is_wrong_time;
 use crate::record::{Log, Span};
 
 /// Small enough that a pause of some seconds overflows it.
@@ -153,9 +152,7 @@ impl Cluster {
         let now = self.world.now();
         for (name, process) in self.running.iter_mut().filter(|(_, process)| process.clock.is_synced()) {
             let error_ms = process.clock.now().ms_since(now);
-            let is_news =
-                |logged| error_ms.abs_diff(logged) > 15 || is_wrong_time(logged) != is_wrong_time(error_ms);
-            if process.clock_error_ms.is_none_or(is_news) {
+            if process.clock_error_ms.is_none_or(|logged| error_ms.abs_diff(logged) > 15) {
                 tracing::info!("{name} has true time wrong by {error_ms} ms");
                 process.clock_error_ms = Some(error_ms);
                 self.log.lock().clock_errors.push((now, name.clone(), error_ms));

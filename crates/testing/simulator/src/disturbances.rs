@@ -10,7 +10,7 @@ use crate::script::Script;
 /// A clock's step is followed within this long.
 pub(crate) const STEP_FOLLOWED_MS: i64 = 5000;
 /// A record this near a window's edge may count next door.
-const MARGIN_MS: i64 = 50;
+pub(crate) const MARGIN_MS: i64 = 50;
 
 /// Stalls with their backlogs, changes of delay, and collectors' clock steps, in the order in which they begin.
 pub(crate) fn all(script: &Script, record: &Record) -> Vec<Span> {
@@ -33,12 +33,8 @@ pub(crate) fn any_in(script: &Script, record: &Record, span: Span) -> bool {
     all(script, record).iter().any(|disturbance| disturbance.overlaps(span.widened(0, lag_ms)))
 }
 
-pub(crate) fn is_wrong_time(error_ms: i64) -> bool {
-    error_ms.abs() > MARGIN_MS
-}
-
-/// Whether a collector's true time was off by more than the margin, around the window that starts at `start`.
-pub(crate) fn had_wrong_time(record: &Record, start: Time) -> bool {
+/// Whether a collector's true time was off by more than so much, around the window that starts at `start`.
+pub(crate) fn had_wrong_time(record: &Record, start: Time, most_ms: i64) -> bool {
     let span = Span::at(start).widened(1000, 2000);
     record.with_role(Role::Collector).any(|collector| {
         let errors =
@@ -47,6 +43,6 @@ pub(crate) fn had_wrong_time(record: &Record, start: Time) -> bool {
         errors
             .filter(|(at, ..)| *at >= span.from)
             .chain(before)
-            .any(|(.., error_ms)| is_wrong_time(*error_ms))
+            .any(|(.., error_ms)| error_ms.abs() > most_ms)
     })
 }

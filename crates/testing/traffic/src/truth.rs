@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::World;
 use crate::course::Course;
-use crate::flood::FloodRun;
+use crate::flood::{Flood, FloodRun};
 use crate::sample::Sample;
 use crate::sampler::{EDGE_MS, SLOT_MS, Sampler};
 
@@ -134,6 +134,17 @@ impl Truth {
         totals
     }
 
+    /// The times and loads of the samples of a flood's victim's own traffic: those that were exported, and those that were dropped.
+    pub fn own_samples(&self, world: &World, flood: &Flood) -> [Vec<(Time, f64)>; 2] {
+        let mut own = [Vec::new(), Vec::new()];
+        replay_slots(world, self.played.iter(), Time(0)..Time(i64::MAX), |sample, count, is_dropped| {
+            if flood.target.contains(&sample.packet.dst) {
+                own[usize::from(is_dropped)].push((sample.end, flood.limit.load(count.volume())));
+            }
+        });
+        own
+    }
+
     /// Replays a window's records, or only those of one protocol.
     pub fn tally(&self, world: &World, epoch: Epoch, only: Option<Protocol>) -> WindowTruth {
         let mut tally = WindowTruth::default();
@@ -164,6 +175,24 @@ fn replay<'a>(
     during: Range<Time>,
     mut each: impl FnMut(&Sample, Count),
 ) {
+    replay_slots(world, played, during, |sample, count, is_dropped| {
+        if !is_dropped {
+            each(sample, count);
+        }
+    });
+    for run in runs {
+        let profile = &world.routers[run.router as usize];
+        run.samples(world).for_each(|sample| each(&sample, profile.count(&sample)));
+    }
+}
+
+/// Calls `each` with every record of those slots, and whether an edge dropped it unexported.
+fn replay_slots<'a>(
+    world: &World,
+    played: impl Iterator<Item = &'a Played>,
+    during: Range<Time>,
+    mut each: impl FnMut(&Sample, Count, bool),
+) {
     for Played { router, start, slots, dropped } in played {
         let (profile, mut sampler) = (&world.routers[*router as usize], Sampler::new(*router, *start));
         for slot in slots.clone() {
@@ -172,16 +201,10 @@ fn replay<'a>(
             }
             let mut position = 0;
             sampler.play(world, slot, |sample| {
-                if dropped.binary_search(&(slot, position)).is_err() {
-                    each(sample, profile.count(sample));
-                }
+                each(sample, profile.count(sample), dropped.binary_search(&(slot, position)).is_ok());
                 position += 1;
             });
         }
-    }
-    for run in runs {
-        let profile = &world.routers[run.router as usize];
-        run.samples(world).for_each(|sample| each(&sample, profile.count(&sample)));
     }
 }
 

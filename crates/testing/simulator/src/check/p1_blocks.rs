@@ -296,9 +296,20 @@ impl Case<'_> {
     /// or as it is when the filter comes.
     fn is_stopped(&self, check: &'static str, span: Span, age_ms: i64, outcome: &mut Outcome) {
         let Self { script, record, flood, .. } = *self;
+        // A shard that takes a target over as its flood begins cannot tell what has risen, and can stop only what it sees.
+        let onset = Span::at(self.course.onset()).widened(PROMPT_MS, PROMPT_MS);
+        let shards = Vec::from_iter(record.plans_in(onset).map(|plan| plan.shard_for(flood.target)));
+        let without_past = shards
+            .iter()
+            .any(|it| *it != shards[0])
+            .then(|| self.seen(span, i64::MAX))
+            .filter(|it| *it > 0.0);
         let stops = |matches: &[Selector], at: Time| {
             let then_ms = at.ms_since(script.span_of(flood).from).max(age_ms);
-            flood.is_stopped_by(matches, age_ms) || flood.is_stopped_by(matches, then_ms)
+            let left_in_sight = |seen: f64| seen * (1.0 - flood.share_hit(matches, then_ms)) + flood.own;
+            flood.is_stopped_by(matches, age_ms)
+                || flood.is_stopped_by(matches, then_ms)
+                || without_past.is_some_and(|seen| left_in_sight(seen) < 1.0)
         };
         for enforcer in record.edges.keys().filter(|name| record.is_in_touch(name, span)) {
             let mut matches =

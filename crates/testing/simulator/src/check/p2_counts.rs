@@ -11,7 +11,7 @@ use floodwall_traffic::Bounds;
 use floodwall_wire::query::Status;
 
 use crate::Outcome;
-use crate::disturbances;
+use crate::disturbances::{self, MARGIN_MS};
 use crate::fault::Fault;
 use crate::record::{Period, Record, Shown, Span, seconds};
 use crate::script::Script;
@@ -51,7 +51,7 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
                 about(wrong.unwrap_or_default())
             });
             complete_at.entry(*epoch).or_insert(call.span.to);
-        } else if !is_in_doubt(script, record, *epoch) {
+        } else if !may_hold_next_door(script, record, *epoch) {
             outcome.require(
                 "P2: no other window counts anything twice",
                 shown.total.within(truth.high),
@@ -86,7 +86,7 @@ fn misplaced_only_once(
     outcome: &mut Outcome,
 ) {
     let epochs = script.boot.epoch()..=record.end.epoch();
-    let in_doubt: Vec<Epoch> = epochs.filter(|epoch| is_in_doubt(script, record, *epoch)).collect();
+    let in_doubt: Vec<Epoch> = epochs.filter(|epoch| may_hold_next_door(script, record, *epoch)).collect();
     for stretch in in_doubt.chunk_by(|a, b| a + 2 >= *b) {
         let covered = stretch[0] - 1..=stretch[stretch.len() - 1] + 1;
         let held: Count = shown.range(covered.clone()).map(|(_, total)| *total).sum();
@@ -229,7 +229,14 @@ pub(super) fn is_in_doubt(script: &Script, record: &Record, epoch: Epoch) -> boo
     is_learning(&Span { from: script.boot, to: script.routers_start })
         || starts.any(is_learning)
         || disturbances::all(script, record).iter().any(|disturbance| disturbance.overlaps(exported))
-        || disturbances::had_wrong_time(record, Time::start_of(epoch))
+        || disturbances::had_wrong_time(record, Time::start_of(epoch), MARGIN_MS)
+}
+
+/// Whether a window that is not complete may hold records that belong next door. A collector's clock shares the margin with
+/// its routers', so a lesser error is enough for that.
+fn may_hold_next_door(script: &Script, record: &Record, epoch: Epoch) -> bool {
+    is_in_doubt(script, record, epoch)
+        || disturbances::had_wrong_time(record, Time::start_of(epoch), MARGIN_MS / 2)
 }
 
 /// The first row or count of these seconds that is out of bounds, or heavy hitter that is not listed.

@@ -7,6 +7,7 @@ use floodwall_rules::Rule;
 use floodwall_traffic::Flood;
 use ipnet::IpNet;
 
+use super::p2_counts::exporting;
 use crate::Outcome;
 use crate::fault::Fault;
 use crate::record::{Record, Span, seconds};
@@ -21,6 +22,8 @@ const LONGEST_HOLD_MS: i64 = 67_000;
 const DELIVERY_MS: i64 = 1000;
 const ELECTION_MS: i64 = 2000;
 const RECONCILE_MS: i64 = 10_000;
+/// A router is never silent for so many seconds, so no datagram carries more.
+const LONGEST_PAUSE: f64 = 0.1;
 
 /// An acknowledged rule.
 struct Life {
@@ -115,7 +118,10 @@ fn rules_end(script: &Script, record: &Record, lives: &BTreeMap<RuleId, Life>, o
         let about = || {
             format!("{id} for {}, flooded from {flood}, went at {:?}", life.target, life.gone_at.map(seconds))
         };
-        outcome.require("P3: every automatic rule ends after healing", life.gone_at.is_some(), about);
+        let is_held_by_chance =
+            |at: Time| is_at_limit_in(script, record, life.target, Span::at(at).widened(LONGEST_HOLD_MS, 0));
+        let has_ended = life.gone_at.is_some() || is_held_by_chance(record.end);
+        outcome.require("P3: every automatic rule ends after healing", has_ended, about);
         let awaited_ms = script.flood_on(life.target).map_or(0, |flood| script.timeout_of(flood));
         let over = flood.to.max(life.known_at);
         let hidden = script.flood_on(life.target).and_then(|flood| hidden_until(script, record, flood));
@@ -125,10 +131,34 @@ fn rules_end(script: &Script, record: &Record, lives: &BTreeMap<RuleId, Life>, o
             && !script.stalls().any(|stall| stall.overlaps(around))
         {
             let is_listed = |rules: &[std::sync::Arc<Rule>]| rules.iter().any(|rule| rule.id() == id);
-            let overdue = record.rules().any(|(span, rules)| span.from > quiet.to && is_listed(rules));
+            let overdue = record.rules().rfind(|(span, rules)| span.from > quiet.to && is_listed(rules));
+            let overdue = overdue.is_some_and(|(span, _)| !is_held_by_chance(span.from));
             outcome.require("P3: with no fault, a rule ends within 65 quiet seconds", !overdue, about);
         }
     }
+}
+
+/// Whether random samples of a victim's own traffic reach its limit in one of some seconds, which is then not quiet. A lost datagram
+/// adds what it could have carried of the flood.
+fn is_at_limit_in(script: &Script, record: &Record, target: IpNet, span: Span) -> bool {
+    let flood = script.flood_on(target).expect("it was flooded");
+    let own = record.truth.own_samples(&script.traffic, flood);
+    let busiest = |samples: &[(Time, f64)], epoch| {
+        let load = |end: Time| {
+            samples.iter().filter(|it| (0..1000).contains(&end.ms_since(it.0))).map(|it| it.1).sum()
+        };
+        let ends = samples.iter().map(|it| it.0).filter(|end| end.epoch() == epoch);
+        ends.chain([Time::start_of(epoch)]).map(load).fold(0.0, f64::max)
+    };
+    let lost = |epoch| {
+        let is_meant = |(at, router): &&(Time, u32)| {
+            flood.routers().contains(router) && exporting(script, epoch).overlaps(Span::at(*at))
+        };
+        let each = flood.times_limit * LONGEST_PAUSE / flood.routers().len() as f64;
+        record.lost.iter().filter(is_meant).count() as f64 * each
+    };
+    let load = |epoch| own.iter().map(|it| busiest(it, epoch)).sum::<f64>() + lost(epoch);
+    flood.own > 0.0 && (span.from.epoch()..=span.to.epoch()).any(|epoch| load(epoch) > 0.999)
 }
 
 /// The end of the last second that lost datagrams keep from being quiet.
