@@ -55,6 +55,8 @@ pub struct Export {
     pub judged: ByClass,
     /// The least of `own` that the selectors of the target's own rule hit, in classes that they do not hit whole.
     pub hit: ByClass,
+    /// The same for `judged`.
+    pub judged_hit: ByClass,
     /// The part of the flood that missing records could have carried. `None` if they stand for all of it.
     pub lacking: Option<f32>,
     /// The hosts and subnets inside it that are nearest to their limits, by which a cover is judged.

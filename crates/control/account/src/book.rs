@@ -94,8 +94,9 @@ pub(crate) struct Book {
 impl Book {
     /// Returns false if it has just had the same reading, as it does from two of three replicas.
     pub(crate) fn read(&mut self, epoch: Epoch, export: Export) -> bool {
-        let Export { own, more, inner_attacks, judged, hit, lacking, busiest } = &export;
-        let fields = (epoch, own, more, inner_attacks, judged, hit, lacking.map(f32::to_bits), busiest);
+        let Export { own, more, inner_attacks, judged, hit, judged_hit, lacking, busiest } = &export;
+        let fields =
+            (epoch, own, more, inner_attacks, judged, hit, judged_hit, lacking.map(f32::to_bits), busiest);
         let digest = foldhash::quality::FixedState::default().hash_one(fields);
         if std::mem::replace(&mut self.digests[epoch.rem_euclid(4) as usize], digest) == digest {
             return false;

@@ -97,6 +97,7 @@ impl Entry {
         }
         old.judged.raise(&new.judged);
         old.hit.raise(&new.hit);
+        old.judged_hit.raise(&new.judged_hit);
         old.lacking = old.lacking.into_iter().chain(new.lacking).reduce(f32::min);
         for member in new.busiest {
             let is_within = |(level, traffic): &(_, ByClass), (other, bound): &(_, ByClass)| {

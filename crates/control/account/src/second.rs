@@ -257,7 +257,10 @@ impl Second {
     /// that export their drops.
     pub(crate) fn matched(&self, seen: &ByClass, classes: ClassSet) -> Volume {
         let (whole, in_part) = (seen.sum(classes & self.whole), classes & self.in_part());
-        let told = self.entry.export.as_ref().map_or(Volume::ZERO, |export| export.hit.sum(in_part));
+        let told = self.entry.export.as_ref().map_or(Volume::ZERO, |export| {
+            let in_span = if *seen == export.judged { export.judged_hit.sum(in_part) } else { Volume::ZERO };
+            export.hit.sum(in_part).larger(in_span)
+        });
         let within = self.counters_of(in_part).filter(|it| it.classes.without(in_part).is_empty());
         whole + told.larger(within.map(|it| it.exported).sum()).zip(seen.sum(in_part), u64::min)
     }

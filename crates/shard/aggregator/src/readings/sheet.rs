@@ -140,6 +140,8 @@ impl<'a> Sheet<'a> {
                 .iter()
                 .map(|(class, hit)| (*class, hit.zip(own.sum((*class).into()), u64::min)))
                 .collect(),
+            // A flood's own seconds need none.
+            judged_hit: seen.hit_in_span.iter().copied().filter(|_| seen.load < 1.0).collect(),
             own,
             more: (has_all_alarms && window.status == Status::Complete).then_some(Volume::ZERO),
             inner_attacks: cells.inner_attacks() as u32,

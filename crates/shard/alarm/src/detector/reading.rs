@@ -28,6 +28,8 @@ pub struct Seen {
     pub in_second: Vec<(Class, Volume)>,
     /// The part of that which the finer matches of the target's rule surely hit.
     pub hit: Vec<(Class, Volume)>,
+    /// The same for the busiest span.
+    pub hit_in_span: Vec<(Class, Volume)>,
     /// The traffic in that second of the hosts and subnets inside it that are nearest to each of their limits. Empty if it is over its
     /// own, as under a carpet, which would take long to sort by host.
     pub busiest: Vec<(Level, Vec<(Class, Volume)>)>,
@@ -51,13 +53,13 @@ impl Detector {
             return Seen::default();
         }
         let (load, span) = busiest_span(&shares, target, row, &second);
+        let is_fine = self.tree.fine.contains_key(&target);
+        let hit = || shares.iter().filter(|it| is_fine && it.tag.is_hit());
         Seen {
             classes: by_class(shares.iter(), &span),
             in_second: by_class(shares.iter(), &second),
-            hit: by_class(
-                shares.iter().filter(|it| it.tag.is_hit() && self.tree.fine.contains_key(&target)),
-                &second,
-            ),
+            hit: by_class(hit(), &second),
+            hit_in_span: by_class(hit(), &span),
             busiest: if load < 1.0 { self.busiest(target, row, &second) } else { Vec::new() },
             load,
         }
