@@ -54,6 +54,23 @@ fn account_with(edges: usize, effect: impl Fn(Protocol) -> Effect) -> Account {
     account
 }
 
+fn fingerprinted(protocol: Protocol) -> Effect {
+    let selectors = [format!("{protocol} length 100").parse().unwrap()].into_iter().collect();
+    let fingerprint =
+        Fingerprint { generation: 1, selectors, collateral: None, is_separable: true, only_adds: false };
+    Effect::of(&Filter {
+        rule_id: "rule".into(),
+        target: net(SUBNET),
+        classes: protocol.classes(),
+        fingerprint: Some(fingerprint.into()),
+        manual: None,
+        except: Vec::new(),
+        action: Action::Drop,
+        mitigation: Mitigation::Filter,
+        seniority: Seniority::default(),
+    })
+}
+
 fn line(target: &str, scope: Scope, count: u64, total: u64) -> Dropped {
     let counter = Counter {
         scope,
@@ -169,22 +186,6 @@ fn a_wider_rules_drops_hold_a_hosts_rule_only_if_they_may_be_the_hosts() {
 /// The subnet's fingerprint drops 150 packets of usual TCP, which the routers export too, and the host's drops 100 of UDP.
 #[test]
 fn usual_traffic_that_a_fingerprint_hits_is_taken_for_no_other_class_and_no_other_target() {
-    let fingerprinted = |protocol: Protocol| {
-        let selectors = [format!("{protocol} length 100").parse().unwrap()].into_iter().collect();
-        let fingerprint =
-            Fingerprint { generation: 1, selectors, collateral: None, is_separable: true, only_adds: false };
-        Effect::of(&Filter {
-            rule_id: "rule".into(),
-            target: net(SUBNET),
-            classes: protocol.classes(),
-            fingerprint: Some(fingerprint.into()),
-            manual: None,
-            except: Vec::new(),
-            action: Action::Drop,
-            mitigation: Mitigation::Filter,
-            seniority: Seniority::default(),
-        })
-    };
     let verdicts = |hit| {
         let mut account = account_with(1, fingerprinted);
         let lines = [(HOST, Protocol::Udp, 100), (SUBNET, Protocol::Tcp, 150)]
@@ -211,6 +212,25 @@ fn usual_traffic_that_a_fingerprint_hits_is_taken_for_no_other_class_and_no_othe
     };
     assert_eq!(verdicts(150), [Verdict::Quiet, Verdict::Quiet]);
     assert_eq!(verdicts(0), [Verdict::Neighbours, Verdict::UnderWider(net(SUBNET))]);
+}
+
+#[test]
+fn exported_drops_count_once_in_a_span_that_is_busier_than_its_second() {
+    for (hit_in_span, verdict) in [(650, Verdict::Quiet), (0, Verdict::InPart)] {
+        let (mut account, udp) =
+            (account_with(1, fingerprinted), |count| ByClass::from_iter([(Class::Udp, packets(count))]));
+        account.handle_drops(&edge(0), &drops(5, vec![line(HOST, scope(Protocol::Udp, None), 650, 650)]));
+        let [own, hit, judged, judged_hit] = [250, 250, 650, hit_in_span].map(udp);
+        let export = Export { own, hit, judged, judged_hit, lacking: Some(0.0), ..Export::default() };
+        let readings = vec![Reading { target: net(HOST), export, ..Reading::default() }];
+        account.handle_readings(0, Readings { epoch: 5, readings, ..Readings::default() });
+        let on = ClassLimit { classes: ClassSet::ALL, limit: Limit { pps: 1000, ..Limit::NONE } };
+        let ceilings = vec![Ceiling { on, each: None, is_crossed: true }];
+        assert_eq!(
+            account.judge(net(HOST), 5, &Terms { ceilings, flooded: on.classes, peak: Volume::ZERO }),
+            verdict
+        );
+    }
 }
 
 #[test]

@@ -53,6 +53,11 @@ fn a_router_whose_traffic_begins_just_after_a_flood_is_no_carrier() {
 }
 
 #[test]
+fn nor_does_it_become_one_when_its_collector_returns_from_a_cut() {
+    assert_holds(4_010_102_055);
+}
+
+#[test]
 fn a_controller_that_has_just_started_takes_no_inner_rows_drops_for_a_flood() {
     assert_holds(FIRST_SIEGE + 172);
 }

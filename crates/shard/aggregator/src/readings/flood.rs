@@ -176,12 +176,20 @@ impl Flood {
     pub(super) fn handle_attribution(
         &mut self,
         collector: CollectorId,
-        Attribution { epoch, exporters, .. }: Attribution,
+        Attribution { target, epoch, exporters }: Attribution,
         counted_part: impl Fn(IpAddr) -> f64,
         sources: &Sources,
     ) {
-        // Nobody knows whether a second was flooded if its records have only now come.
-        let may_be_flooded = epoch <= self.known().1 || epoch < sources.epoch - DUE_SECONDS;
+        let is_unheard = |epoch| sources.detector.has_heard(collector, epoch) != Some(true);
+        if is_unheard(epoch) {
+            let counted = exporters.iter().map(|(address, volume)| volume.times(counted_part(*address)));
+            *self.unheard.entry((epoch, collector)).or_default() += counted.sum();
+        }
+        // Nobody knows whether a second was flooded if its records have only now come. But what a cut has kept back can be weighed.
+        let is_late = epoch < sources.epoch - DUE_SECONDS;
+        let was_cut = || (epoch..=epoch + DUE_SECONDS).any(is_unheard);
+        let may_be_flooded = epoch <= self.known().1
+            || (is_late && (!was_cut() || self.load_with_unheard((target, epoch), sources) > USUAL_LOAD));
         let is_next = epoch == self.known().1 + 1;
         if (may_be_flooded || is_next) && self.onset.is_none_or(|onset| onset <= epoch) {
             let mark = collector_mark(sources.streams.name(collector));
@@ -193,10 +201,17 @@ impl Flood {
                 each => self.next.push((epoch, each)),
             }
         }
-        if sources.detector.has_heard(collector, epoch) != Some(true) {
-            let counted = exporters.iter().map(|(address, volume)| volume.times(counted_part(*address)));
-            *self.unheard.entry((epoch, collector)).or_default() += counted.sum();
-        }
+    }
+
+    /// The most that a second's load was, with what has been attributed in place of lost alarms.
+    fn load_with_unheard(&self, (target, epoch): (IpNet, Epoch), sources: &Sources) -> f64 {
+        sources.plans.at(epoch).customers.row_around(target).map_or(f64::MAX, |row| {
+            let tightest =
+                row.limits.by_class.iter().fold(row.limit(target), |all, it| all.tighter(it.limit));
+            let limit =
+                if target.prefix_len() == target.max_prefix_len() { tightest } else { row.limit(target) };
+            sources.detector.reading(target, epoch).load + limit.load(self.unheard_in(epoch, sources))
+        })
     }
 
     /// Keeps a flooded second's own traffic. The detector may forget it while the window waits for a flow cache.
