@@ -376,3 +376,18 @@ Each patch of [`experiments/mutations`](../experiments/mutations), on 68f83be an
 The test asks that each check applies at least ten times in 200 seeds. "A window names a shard that lacks its majority" fell to four, though no seed broke a promise. The drawn faults crash one replica or all three, so that check applied only where two single crashes met. And the faults are redrawn by any change of timing, because the draw of a victim uses the random numbers differently while there is no leader. That cause is from reading the code and from a listing of the crashes, and the drop was not bisected. Four more runs now stage that outage beside their drawn faults, and must meet the count of ten by themselves. The 200 seeds and their other counts are as they were. An independent, model-run review asked for that separation.
 
 For the same reason, a seed that once failed does not replay its old faults on a later version.
+
+## Eight times the floods
+
+A seed costs 4 to 8 s of processor time. The checks take 2 to 6% of that and the fakes 4%, and the rest is the nodes' own, mostly in ticks. So there was little to save, but more floods were nearly free:
+with eight times the floods and customers, a seed took twice as long. Such seeds were run beside the usual ones. They are marked as dense below, and the committed simulator does not replay them.
+
+| seed | what it showed | what changed |
+| --- | --- | --- |
+| 5000300025, dense | A service at 0.38 times its limit, all dropped and all exported, held its rule. The export and the drops were those of the busiest span, but their overlap was that of the aligned second. | The system. A reading has that span's overlap too. |
+| 4010102055 | A collector resent its attributions after a cut. They were taken for late records of the flood, so its router became a carrier, and the cut held a rule for 44 s more. | The system. Attributions that a cut has kept back count only if their second may have been flooded. |
+| 5034000037 | A partial window held 3% more than the truth. The first guess was that the oracle, which notes clock errors in steps of 15 ms, had missed one of 56. But the error was 45 ms, and the routers put a tenth of their records 51 ms from a window's edge. | The check. A window that is not complete is judged with its neighbours from an error of 25 ms on. Complete ones are judged as before. |
+| 5000300014, dense | A service's random samples reached 0.9 times a limit worth 20, in a second that lost a datagram. That restarted the rule's count. | The check. It now replays the victim's own samples, and adds what was lost. |
+| 5000101005 | Matches were narrowed after their flood had [changed out of sight](sparing-the-usual.md#what-cannot-be-told-apart). | The check, and the wait before narrowing. |
+| 3000300030, dense | A mixed flood began as its row changed shards, with two of three collectors cut off. With no past, the rule stopped the third that was in sight, and left two protocols. | The check. Within a second of such a move, it asks for that much. |
+| 5001300038, dense | A mimic and its service left 1.007 times a limit worth 20. | The check. Under a worth of 100, a service's rest may be up to 1.1. |

@@ -49,7 +49,7 @@ impl Flood {
     }
 
     /// The multiple of the limit that passes, in packets or in bits.
-    fn load_left(&self, matches: &[Selector], age_ms: i64) -> f64 {
+    pub fn load_left(&self, matches: &[Selector], age_ms: i64) -> f64 {
         let (is_v4, playing) = (self.target.addr().is_ipv4(), self.playing(age_ms));
         let each_pps = self.times_limit * self.limit_pps as f64 / playing.len() as f64;
         let streams = playing.iter().map(|mix| (each_pps, mix)).chain([(self.own_pps, &self.service)]);

@@ -13,7 +13,7 @@ use crate::disturbances::{self, STEP_FOLLOWED_MS};
 use crate::fault::Fault;
 use crate::record::{Matched, Reach, Record, Span, seconds};
 use crate::routers::text_of;
-use crate::script::Script;
+use crate::script::{Climate, Script};
 
 const BLOCK_MS: i64 = 3000;
 const PROMPT_MS: i64 = 1000;
@@ -29,6 +29,8 @@ const PLACEMENT: f64 = 1.02;
 const OWED_SLACK_MS: [i64; 2] = [300, 1300];
 /// The same for a burst.
 const BURST_SLACK_MS: i64 = 50;
+/// Under a high worth, the random samples of a service and its mimic cannot tell this load from an innocent one in three seconds.
+const AT_THE_LIMIT: f64 = 1.1;
 /// A crossing counts for this long after it arrives.
 const CROSSING_MS: i64 = 10_000;
 
@@ -296,6 +298,8 @@ impl Case<'_> {
     /// or as it is when the filter comes.
     fn is_stopped(&self, check: &'static str, span: Span, age_ms: i64, outcome: &mut Outcome) {
         let Self { script, record, flood, .. } = *self;
+        let most_left =
+            if script.climate == Climate::Services && flood.worth < HIGH_WORTH { AT_THE_LIMIT } else { 1.0 };
         // A shard that takes a target over as its flood begins cannot tell what has risen, and can stop only what it sees.
         let onset = Span::at(self.course.onset()).widened(PROMPT_MS, PROMPT_MS);
         let shards = Vec::from_iter(record.plans_in(onset).map(|plan| plan.shard_for(flood.target)));
@@ -307,8 +311,7 @@ impl Case<'_> {
         let stops = |matches: &[Selector], at: Time| {
             let then_ms = at.ms_since(script.span_of(flood).from).max(age_ms);
             let left_in_sight = |seen: f64| seen * (1.0 - flood.share_hit(matches, then_ms)) + flood.own;
-            flood.is_stopped_by(matches, age_ms)
-                || flood.is_stopped_by(matches, then_ms)
+            [age_ms, then_ms].iter().any(|ms| flood.load_left(matches, *ms) < most_left)
                 || without_past.is_some_and(|seen| left_in_sight(seen) < 1.0)
         };
         for enforcer in record.edges.keys().filter(|name| record.is_in_touch(name, span)) {
