@@ -158,6 +158,8 @@ pub(crate) struct Queue {
     unseen: Option<Unseen>,
     /// When the datagrams of its last stall were sent.
     stalled: Span,
+    /// What a stall that has ended with this datagram has misplaced.
+    last_misplaced: Option<(Span, bool)>,
     aftermath: Aftermath,
     /// Until then its stamps may overlap those from before a late turn that seemed early.
     crowded_until: Ms,
@@ -189,6 +191,7 @@ impl Queue {
             stall: None,
             unseen: None,
             stalled: Span::at(LONG_AGO),
+            last_misplaced: None,
             aftermath: Aftermath::default(),
             crowded_until: 0,
             expected_since: None,
@@ -201,14 +204,15 @@ impl Queue {
         // Counters do not stand for a slow turn that has just been missed.
         let is_missed = turn.samples == 0.0 && !self.is_prompt() && self.misses(HOLD);
         let (since, most) = if is_missed { (self.sampled_at, 2 * HOLD) } else { (turn.ended, HOLD) };
-        let last_turn = self.last?.sent - (self.now - since).min(most);
+        let behind = self.stall.as_ref().map_or(0, |_| (turn.lag - self.usual_gap).clamp(0, QUICK));
+        let last_turn = self.last?.sent - (self.now - since).min(most) - behind;
         Some(self.stall.as_ref().and_then(|stall| stall.backlog.awaited_since()).unwrap_or(last_turn))
     }
 
     /// See [`Backlog::misplaced`](backlog::Backlog::misplaced).
     pub(crate) fn misplaced(&self) -> Option<(Span, bool)> {
-        let stall = self.stall.as_ref()?;
-        stall.backlog.misplaced(stall.owed() > QUICK || stall.is_stop(self.now))
+        let Some(stall) = &self.stall else { return self.last_misplaced };
+        stall.misplaced(self.now).or(self.last_misplaced)
     }
 
     pub(crate) fn is_busy(&self) -> bool {
@@ -229,6 +233,7 @@ impl Queue {
 
     pub(crate) fn hear(&mut self, heard: Heard) -> Taken {
         let (sent, samples) = (heard.sent, heard.samples as f32);
+        self.last_misplaced = None;
         match self.last {
             Some(last) if heard.sequence.wrapping_sub(last.sequence).cast_signed() < 0 => {
                 if sent <= last.sent || heard.arrived - last.arrived < STEADY {
@@ -265,6 +270,7 @@ impl Queue {
         } else {
             HOLD
         }));
+        lag += self.aftermath.tail(self.now);
         let (mut likely, mut oldest) = (sent, turn.gap.min(lag) + self.aftermath.backlog(self.now));
         let mut has_stalled = false;
         if let Some(stall) = &mut self.stall {
@@ -503,6 +509,7 @@ impl Queue {
             stall.observe(turn, next_gap, ended_at) || (is_drained && !stall.is_unknown(turn.ended)[0]);
         let lags = self.last.is_some_and(|it| it.is_coarse && it.is_still_late) && stall.is_stop(turn.ended);
         if is_over && !lags {
+            self.last_misplaced = stall.misplaced(turn.ended).filter(|_| stall.was_silent());
             self.aftermath.follow(stall, behind, self.usual_gap, turn.ended);
             (self.samples, self.stall) = (stall.present_pace(), None);
             return 0;

@@ -12,7 +12,7 @@
 //! - It has come back at its old pace, and has kept that for as long as its missing samples would fill.
 
 use super::backlog::Backlog;
-use super::{CATCH_UP, HOLD, LULL, QUICK, SLOWEST, Turn, USUAL};
+use super::{CATCH_UP, HABIT, HOLD, LULL, QUICK, SLOWEST, Turn, USUAL};
 use crate::clock::{EXACT, STEADY};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::usual::Rate;
@@ -205,6 +205,11 @@ impl Stall {
         if self.resumed.time < STEADY { 0.0 } else { self.resumed.samples / self.resumed.time as f32 }
     }
 
+    /// See [`Backlog::misplaced`].
+    pub(super) fn misplaced(&self, now: Ms) -> Option<(Span, bool)> {
+        self.backlog.misplaced(self.owed() > QUICK || self.is_stop(now))
+    }
+
     /// Whether nothing is assumed of its queue, and whether that is for a stop.
     pub(super) fn is_unknown(&self, now: Ms) -> [bool; 2] {
         self.unknown_until.map(|until| now < until)
@@ -362,11 +367,15 @@ impl Stall {
 pub(super) struct Aftermath {
     backlog: Ms,
     until: Ms,
+    drained_by: Ms,
 }
 
 impl Aftermath {
     /// Takes a stall that ends while the slowest drain would still be `behind`.
     pub(super) fn follow(&mut self, stall: &Stall, behind: Ms, usual_gap: Ms, now: Ms) {
+        if behind == 0 && stall.was_silent() && usual_gap <= STEADY {
+            self.drained_by = now + stall.ran / 8;
+        }
         let is_unpaid = usual_gap > STEADY && !stall.is_made_up() && !stall.is_stop(now);
         let has_only_kept_pace =
             stall.is_stop(now) && stall.ends_by == Ms::MAX && stall.calm_pace <= 2.0 * stall.pace;
@@ -374,14 +383,15 @@ impl Aftermath {
             (SLOWEST * behind).min(2 * LONGEST_UNKNOWN)
         } else if stall.is_still_fast() || has_only_kept_pace {
             SECOND
-        } else if behind == 0 && stall.was_silent() {
-            // The slowest drain may be a little slower still.
-            stall.ran / 8
         } else {
             return;
         };
-        let behind = behind.max((stall.ran / 8 / SLOWEST).min(QUICK));
-        *self = Self { backlog: behind.max(self.backlog(now)), until: self.until.max(now + lasts) };
+        (self.backlog, self.until) = (behind.max(self.backlog(now)), self.until.max(now + lasts));
+    }
+
+    /// What the slowest drain has left if chance has made it a little longer. That is likely enough to be slack.
+    pub(super) fn tail(&self, now: Ms) -> Ms {
+        ((self.drained_by - now) / SLOWEST).clamp(0, HABIT)
     }
 
     pub(super) fn backlog(&self, now: Ms) -> Ms {

@@ -252,8 +252,8 @@ fn a_starved_agent_sends_the_same_as_its_twin_and_seldom_gets_that_ones_block() 
 #[test]
 fn agents_that_long_runs_have_found_keep_the_promises() {
     let seeds = [
-        105, 133, 638, 1_404, 1_442, 1_495, 1_753, 3_325, 3_394, 4_395, 4_629, 6_559, 7_715, 9_317, 9_456,
-        9_804, 10_342, 11_803, 12_157, 14_720, 14_864, 14_883,
+        105, 133, 638, 1_404, 1_442, 1_495, 1_753, 2_890, 3_325, 3_394, 4_395, 4_629, 6_559, 7_715, 9_317,
+        9_456, 9_804, 10_342, 11_803, 12_157, 14_720, 14_864, 14_883, 16_359, 16_703,
     ];
     for_each_seed(seeds.into_iter(), check_agent);
 }
