@@ -244,9 +244,11 @@ impl Queue {
             Some(last) => self.wait(&last, &heard),
             None => self.begin(&heard),
         }
-        self.last = Some(heard);
+        // A step back can give two slow turns one stamp.
+        let is_apart = self.last.replace(heard).is_some_and(|last| heard.arrived - last.arrived > LULL);
+        let is_new = is_apart && heard.samples > 0 && !self.is_prompt();
         let mut turn = match self.turn {
-            Some(turn) if self.goes_on(&turn, heard.samples) => turn,
+            Some(turn) if !is_new && self.goes_on(&turn, heard.samples) => turn,
             Some(turn) => self.next(&turn, sent),
             None => Turn { began: self.now, idle: HOLD, ..Turn::default() },
         };

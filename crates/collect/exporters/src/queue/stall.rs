@@ -382,7 +382,7 @@ impl Aftermath {
         let lasts = if stall.was_silent() && (usual_gap > PROMISED || is_unpaid) {
             (SLOWEST * behind).min(2 * LONGEST_UNKNOWN)
         } else if stall.is_still_fast() || has_only_kept_pace {
-            SECOND
+            SECOND.max(stall.unknown_until[1] - now)
         } else {
             return;
         };

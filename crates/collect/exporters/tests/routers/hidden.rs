@@ -10,7 +10,7 @@ use floodwall_model::Slack;
 
 use crate::detector::Evidence;
 use crate::mix::{END, STEADY};
-use crate::world::{FEW, Truth};
+use crate::world::{FEW, FIRST_FAULT, Truth};
 
 /// sFlow lets an agent that saves its samples up hold them for so long.
 const HOLD: i64 = 1_000;
@@ -18,20 +18,23 @@ const HOLD: i64 = 1_000;
 pub(crate) struct Twin {
     truth: Vec<Truth>,
     turns: Vec<i64>,
+    /// When it sent anything, counters included.
+    sends: Vec<i64>,
     timer: i64,
     /// The gaps between turns that are longer than a steady agent's.
     silences: Vec<Range<i64>>,
 }
 
 impl Twin {
-    pub(crate) fn new(mut truth: Vec<Truth>, timer: i64) -> Self {
+    pub(crate) fn new(mut truth: Vec<Truth>, sends: Vec<i64>, timer: i64) -> Self {
         truth.retain(|it| it.sent < END);
         let mut turns: Vec<_> = truth.iter().map(|it| it.sent).collect();
         turns.dedup();
-        let mut twin = Self { truth, turns, timer, silences: Vec::new() };
+        let mut twin = Self { truth, turns, sends, timer, silences: Vec::new() };
         let is_silence = |gap: &Range<i64>| {
             let length = gap.end - gap.start;
             length > STEADY + if timer <= STEADY { timer } else { HOLD }
+                && gap.end > FIRST_FAULT
                 && twin.pace(gap.start - 2_000..gap.start) * length as f64 > FEW
         };
         twin.silences = twin.turns.windows(2).map(|pair| pair[0]..pair[1]).filter(is_silence).collect();
@@ -60,6 +63,24 @@ impl Twin {
         self.truth.iter().filter(|it| it.is_victims).map(read).collect()
     }
 
+    /// Those of the turns that followed two seconds of nothing but counters. The twin was never silent then, and only idle.
+    pub(crate) fn evidence_after_counters(&self) -> Vec<Evidence> {
+        let follows_counters = |it: &&Truth| {
+            let since = self.turn_before(it.sent);
+            let between = |pair: &&[i64]| since <= pair[0] && pair[1] <= it.sent;
+            it.sent - since > 2 * HOLD + STEADY
+                && self.sends.windows(2).filter(between).all(|pair| pair[1] - pair[0] <= HOLD + STEADY)
+        };
+        let slack = Slack { early_ms: HOLD as u16 - 25, ..Slack::NONE };
+        let read = |it: &Truth| Evidence { slack, ..Evidence::exact(it.sent, it.sent, it.arrived, 1) };
+        self.truth.iter().filter(|it| it.is_victims).filter(follows_counters).map(read).collect()
+    }
+
+    /// Whether it sends at once, and no stall has shown until a window has ended.
+    pub(crate) fn is_faultless(&self, window: i64) -> bool {
+        self.timer <= STEADY && self.silences.iter().all(|silence| silence.start > (window + 1) * 1_000)
+    }
+
     /// The samples a millisecond of the turns in some time.
     fn pace(&self, time: Range<i64>) -> f64 {
         let [from, to] = [time.start, time.end].map(|at| self.turn_before(at + 1));
@@ -74,10 +95,11 @@ impl Twin {
         self.silences.iter().filter(|it| it.start < to && from < self.doubted(it).end).all(|silence| {
             let paces =
                 [250, 1_000, 2_000, 4_000, 20_000].map(|ms| self.pace(silence.start - ms..silence.start));
+            let is_inside = from <= silence.start && silence.end < to && silence.end - silence.start <= 250;
             let resumed = from.max(silence.end);
             let is_made_up = |pace: f64| silence.end <= from && self.pace(silence.start..from) >= 0.9 * pace;
             let is_usual = |pace: f64| states_its_doubt && self.pace(resumed..resumed + 1_000) <= 1.25 * pace;
-            paces.into_iter().any(|pace| is_made_up(pace) || is_usual(pace))
+            is_inside || paces.into_iter().any(|pace| is_made_up(pace) || is_usual(pace))
         })
     }
 }

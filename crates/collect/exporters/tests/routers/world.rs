@@ -153,7 +153,8 @@ impl World {
             if self.kind == Kind::Turns { self.grain + pause } else { STEADY + self.jitter + 2 * pause };
         let ahead =
             self.of(&[Trouble::Step]).filter(|step| step.at <= sent && (0..=3_000).contains(&step.size));
-        let delay = self.arrival(sent) - sent;
+        let small = self.of(&[Trouble::Delay]).filter(|it| it.at <= sent && it.size <= blur);
+        let (delay, blur) = (self.arrival(sent) - sent, blur.max(small.map(|it| it.size).sum()));
         if self.grain > 1 && delay <= blur + ahead.map(|step| step.size).sum::<i64>() { delay } else { 0 }
     }
 
@@ -256,7 +257,8 @@ impl World {
         let stall = |fault: &Fault| Fault { trouble: Trouble::Stall, speed: 1_000_000_000, ..*fault };
         let twin = Self { faults: self.faults.iter().map(stall).collect(), ..self.clone() };
         let (rig, truth) = twin.export(dice, truth, &moments, victim);
-        (rig.injected == starved.injected).then(|| Twin::new(truth, self.timer))
+        (rig.injected == starved.injected)
+            .then(|| Twin::new(truth, turns.iter().map(|(sent, _)| *sent).collect(), self.timer))
     }
 
     /// `victim` gives its samples a second, which are evenly paced unless `is_random`.

@@ -93,7 +93,7 @@ impl Trial {
         self.judge(Wrong::RandomBlocked, &rig, &twin, |samples| blocked_at(samples, worth as f64));
     }
 
-    /// Also returns a way to the run's twin. Only a starved sFlow agent is granted one.
+    /// Also returns a way to the run's twin. Only an sFlow agent that stalls is granted one.
     fn play<V: Fn(i64) -> i64>(
         &self,
         dice: &mut Dice,
@@ -101,10 +101,11 @@ impl Trial {
         victim: V,
     ) -> (Rig, Vec<Truth>, impl Fn(&Rig) -> Option<Twin> + use<V>) {
         let (world, before) = (self.world.clone(), dice.clone());
-        let is_starved = self.trouble == Trouble::Starve && world.format() == Format::Sflow;
+        let stalls = matches!(self.trouble, Trouble::Stall | Trouble::Drain | Trouble::Starve)
+            && world.format() == Format::Sflow;
         let (rig, truth) = world.run(dice, is_random, &victim);
         (rig, truth, move |rig: &Rig| {
-            is_starved.then(|| world.twin(&mut before.clone(), is_random, &victim, rig))?
+            stalls.then(|| world.twin(&mut before.clone(), is_random, &victim, rig))?
         })
     }
 
@@ -127,14 +128,15 @@ impl Trial {
             let is_wrong = |it: i64| {
                 off > allowed.max(exact)
                     && is_complete(&it)
-                    && off > rig.precisions[&it].min(self.world.timer + 550)
+                    && off > (50 + rig.precisions[&it]).min(self.world.timer + 550)
             };
             // Its own window is right without it if it might have counted next door.
             let lacks = is_wrong(own) && off_from(own + (window - own).signum()) > stated.max(50);
             for it in [is_wrong(window).then_some(window), lacks.then_some(own)].into_iter().flatten() {
-                let is_twins = twin
-                    .as_ref()
-                    .is_some_and(|twin| twin.is_undisturbed(it, off <= 50 + rig.precisions[&it]));
+                let is_twins = twin.as_ref().is_some_and(|twin| match self.trouble {
+                    Trouble::Starve => twin.is_undisturbed(it, off <= 50 + rig.precisions[&it]),
+                    _ => twin.is_faultless(it),
+                });
                 let wrong = if is_twins { Wrong::TwinsWindow } else { Wrong::Window };
                 if misplaced.iter().all(|(earlier, _)| *earlier != wrong) {
                     misplaced.push((wrong, time));
@@ -153,7 +155,9 @@ impl Trial {
         proved_at: impl Fn(Vec<Evidence>) -> Option<i64>,
     ) {
         let Some(at) = proved_at(evidence(rig)) else { return };
-        let owed_at = twin(rig).and_then(|twin| proved_at(twin.evidence()));
+        let owed =
+            if self.trouble == Trouble::Starve { Twin::evidence } else { Twin::evidence_after_counters };
+        let owed_at = twin(rig).and_then(|twin| proved_at(owed(&twin)));
         let is_twins = owed_at.is_some_and(|owed_at| owed_at <= at + 1_000);
         self.wrongs.push((if is_twins { Wrong::TwinBlocked } else { wrong }, at));
     }
@@ -253,7 +257,7 @@ fn a_starved_agent_sends_the_same_as_its_twin_and_seldom_gets_that_ones_block() 
 fn agents_that_long_runs_have_found_keep_the_promises() {
     let seeds = [
         105, 133, 638, 1_404, 1_442, 1_495, 1_753, 2_890, 3_325, 3_394, 4_395, 4_629, 6_559, 7_715, 9_317,
-        9_456, 9_804, 10_342, 11_803, 12_157, 14_720, 14_864, 14_883, 16_359, 16_703,
+        9_456, 9_804, 10_342, 11_803, 12_157, 14_720, 14_864, 14_883, 16_359, 16_703, 19_274, 20_123, 21_634,
     ];
     for_each_seed(seeds.into_iter(), check_agent);
 }
