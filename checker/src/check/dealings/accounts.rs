@@ -34,7 +34,7 @@ pub(super) fn check(soak: &Soak, report: &mut Report) {
     let points = flooded.clone().map(|(attack, block)| curve(soak, block, attack, report)).sum();
     judged(report, points, "complete points of attacks' curves");
     let bounded = flooded.filter(|(attack, block)| figures(soak.plan, block, attack, report)).count();
-    judged(report, bounded, &format!("of {} attacks have an upper end to judge", attacks.len()));
+    judged(report, bounded, &format!("records with upper ends, among {}", attacks.len()));
     drops(soak, report);
     incidents(attacks.iter().filter(|it| blocks.contains_key(&it.target)), report);
 }

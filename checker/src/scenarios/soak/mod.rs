@@ -75,7 +75,7 @@ pub(super) fn soak(setting: &Setting) -> Result<Report> {
     let probing = spawn(move || devices::probe(&subjects, &router, clock, seed, end + CALM));
     let ordering = spawn(move || orders::give(&operator, orders));
     let changing = spawn(move || changes::make(&planner, &planned, closing));
-    let posting = spawn(move || edge.post_drops(&edge_url, &dropping, end));
+    let posting = spawn(move || edge.post_drops(&edge_url, &dropping, closing));
     let glimpsing = spawn(move || customer.glimpse(closing));
     if let Err(error) = faults::harm(&mut run, setting, end) {
         run.report.add(Kind::Wrong, "every fault can be done and undone", format!("{error:#}"));

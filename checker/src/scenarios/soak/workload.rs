@@ -86,6 +86,7 @@ impl Workload {
             this.held_flood(six);
             this.hidden_flood(six);
         }
+        (0..12).for_each(|nth| this.flood_in_the_calm(nth));
         this.operators();
         this.agent_in_turns(floods / 30);
         this
@@ -219,6 +220,19 @@ impl Workload {
         let block = self.plan.flood(target, TWICE, during.start..during.start + 6.0);
         (block.during.end, block.leeway) = (during.end.min(self.end) - UNREPORTED, 2.0 * UNREPORTED);
         self.dropping.push(Dropping { target, rate: TWICE, during: during.start + 2.0..during.end });
+    }
+
+    /// Any fault in a rule's life takes the upper ends off its record's figures. This one meets none, and ends in time to
+    /// be read. The simulated edge drops none of it, a quarter or half.
+    fn flood_in_the_calm(&mut self, nth: u32) {
+        let (target, from) = (host_in(self.row(nth % 2 == 1)), self.plan.phase(self.end + 9.0));
+        let until = self.end + 14.0;
+        self.plan.flood(target, TWICE, from..until).prompt = true;
+        self.dropping.push(Dropping {
+            target,
+            rate: TWICE * f64::from(nth % 3) / 4.0,
+            during: from + 1.5..until - 0.5,
+        });
     }
 
     fn operators(&mut self) {
