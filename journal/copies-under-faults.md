@@ -41,4 +41,7 @@ Version 9 gives flow times as uptimes, and the time of day in whole seconds. So 
 Headers on both sides of a second's edge narrow that to their distance, plus 25 ms each way. Only those times now agree.
 
 A first version took all other times for proof of two routers. It was dropped, since a real router's two formats may be further apart than that, and its copies would then count twice and be blocked.
-Times within a second of each other now count as times that cannot be compared: the two are copies unless their order repeats. One repeat used to end a link, and now it takes 32 with no agreeing match between them, since true copies of senders that take turns have some.
+Times within a second of each other now count as times that cannot be compared: the two are copies unless their order repeats. One repeat ends a link that rests on order alone. Once times have agreed, it takes 32 with no agreeing match between them, since true copies of senders that take turns have some.
+
+That passed its test, and `fleet` failed just as before. There each router's own order came again only after 19 s, and seldom in a series that it reported. But the two had the same series 2.7 s apart forty times in 23 s, and 0.1 s apart six times.
+A series that two routers have at different times shows as well as a repeat does that the order is fixed, so it now counts as one, and order does not link that pair for a minute.

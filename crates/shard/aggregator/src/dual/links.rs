@@ -29,6 +29,8 @@ const PROOF_LASTS: u16 = 40;
 const LINK_LASTS: u16 = 1_200;
 /// So many series that come again end a link. Copies have some too, but then one whose times agree.
 const REPEATED: u16 = 32;
+/// Two feeds that have had one series at different times have senders that take turns. For this long, their order proves nothing.
+const IN_TURN: Duration = Duration::from_secs(60);
 /// Two feeds are alike after this many matches that could not link them, until they have had none for this long.
 const ALIKE: (u16, Duration) = (20, Duration::from_secs(10));
 /// Two times of one moment differ by no more, if neither is in whole seconds.
@@ -84,6 +86,8 @@ struct Since {
     proved: u16,
     /// The series that have come again since the last match, with no times that agree.
     repeated: u16,
+    /// Nothing but the order of their records has linked them.
+    is_by_order: bool,
 }
 
 #[derive(Default)]
@@ -114,6 +118,8 @@ pub(super) struct Links {
     links: BTreeMap<(Feed, Feed), Since>,
     /// How many matches have not linked a pair, and when the last came.
     alike: BTreeMap<(Feed, Feed), (u16, Instant)>,
+    /// When each pair last had one series at different times.
+    in_turn: BTreeMap<(Feed, Feed), Instant>,
 }
 
 impl Links {
@@ -158,7 +164,12 @@ impl Links {
                 let pair = (feed.min(other), feed.max(other));
                 let are_parts = feed.declared_with(other) == Some(ExportKind::Parts);
                 match (clue, agrees) {
-                    (_, Some(false)) => {}
+                    (_, Some(false)) if other.kin == kin => {}
+                    (_, Some(false)) => {
+                        self.in_turn.insert(pair, now);
+                        is_news |= self.handle_repeat(pair);
+                    }
+                    (_, None) if self.in_turn.contains_key(&pair) => is_news |= self.handle_repeat(pair),
                     (Clue::Record { .. } | Clue::Plain(_), _) if are_parts => {}
                     (Clue::Record { .. }, _) => is_news |= self.link(feed, other, false),
                     (Clue::Series(_) | Clue::Numbered { .. }, Some(true)) if !are_parts => {
@@ -167,7 +178,9 @@ impl Links {
                     (Clue::Series(_), None)
                         if !(are_parts || has_come_again || self.alike.contains_key(&pair)) =>
                     {
-                        is_news |= self.link(feed, other, true)
+                        let is_by_order = self.links.get(&pair).is_none_or(|since| since.is_by_order);
+                        is_news |= self.link(feed, other, true);
+                        self.links.entry(pair).and_modify(|since| since.is_by_order = is_by_order);
                     }
                     _ => {
                         if agrees.is_none() && has_come_again {
@@ -201,8 +214,18 @@ impl Links {
         }
         let is_news = !self.are_linked(one, other) || (is_proof && !self.are_proved(one, other));
         for pair in [(one, other), (other, one)] {
-            let since = self.links.entry(pair).or_insert(Since { matched: 0, proved: u16::MAX, repeated: 0 });
-            *since = Since { matched: 0, proved: if is_proof { 0 } else { since.proved }, repeated: 0 };
+            let since = self.links.entry(pair).or_insert(Since {
+                matched: 0,
+                proved: u16::MAX,
+                repeated: 0,
+                is_by_order: false,
+            });
+            *since = Since {
+                matched: 0,
+                proved: if is_proof { 0 } else { since.proved },
+                repeated: 0,
+                is_by_order: false,
+            };
         }
         is_news
     }
@@ -211,7 +234,7 @@ impl Links {
     fn handle_repeat(&mut self, pair: (Feed, Feed)) -> bool {
         let Some(since) = self.links.get_mut(&pair) else { return false };
         since.repeated += 1;
-        since.repeated >= REPEATED
+        (since.is_by_order || since.repeated >= REPEATED)
             && self.links.remove(&pair).and(self.links.remove(&(pair.1, pair.0))).is_some()
     }
 
@@ -245,6 +268,7 @@ impl Links {
         self.near.retain(|feed| keep(feed, feed));
         self.far.retain(|feed| keep(feed, feed));
         self.links.retain(|(one, other), _| keep(*one, *other));
+        self.in_turn.retain(|_, at| now - *at < IN_TURN);
         self.alike.retain(|(one, other), (_, at)| now - *at < ALIKE.1 && keep(*one, *other));
     }
 }

@@ -418,3 +418,31 @@ fn an_export_that_may_be_a_copy_over_five_minutes_late_is_reported_once() {
     assert_eq!(grounds(301_000, [v9, Machine::Booted(5_000_000)], [0; 4]), []);
     assert_eq!(grounds(301_000, [sflow; 2], [0, 1, 2, 3]), []);
 }
+
+#[test]
+fn order_does_not_link_two_feeds_that_have_had_one_series_at_different_times() {
+    let (mut links, feeds) = (links::Links::default(), [1, 2].map(|source| Feed::new(source, 0)));
+    let mut hash = 0;
+    let linked = [300, 5_000, 300].map(|apart_ms| {
+        hash += 1;
+        for (feed, stamp) in feeds.into_iter().zip([Stamp::Uptime(0, Some((0, 50))), Stamp::Unix(apart_ms)]) {
+            let clues = Clues {
+                source: feed.source(),
+                exporter: [192, 0, 2, feed.kin as u8].into(),
+                sent: Stretch { from: Time(0), to: Time(0) },
+                is_new: false,
+                group: None,
+                clock_offset: 0,
+                machine: Machine::Unknown,
+                numbers: [0; 2],
+                records: Vec::new(),
+                numbered: None,
+                run: None,
+                series: vec![(hash, stamp)],
+            };
+            links.add(feed, &clues, |_| true, Instant(0));
+        }
+        links.are_linked(feeds[0], feeds[1])
+    });
+    assert_eq!(linked, [true, false, false]);
+}
