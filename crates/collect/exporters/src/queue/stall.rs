@@ -254,7 +254,8 @@ impl Stall {
         let last = Tally { turns: 1, samples: turn.samples, time: ran };
         let is_sure = last.fewest() <= USUAL.1 * last.at(self.calm_pace)
             && self.calm.most() <= USUAL.1 * self.calm.at(self.calm_pace);
-        let is_stop = self.is_stop(turn.ended);
+        // Traffic that swings can pass for a relapse, so that ends as easily as a thin turn.
+        let is_stop = self.is_stop(turn.ended) && self.unknown_until[1] > LONG_AGO;
         // A turn that is about to come early may bring what this one has left.
         let is_whole = is_stop || self.usual_gap <= QUICK || next_gap + LULL >= self.usual_gap.min(HOLD);
         let has_kept_pace =

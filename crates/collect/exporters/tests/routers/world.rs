@@ -125,6 +125,10 @@ impl World {
         self.kind.format()
     }
 
+    pub(crate) fn only_stalls(&self) -> bool {
+        !self.faults.is_empty() && self.of(&[Trouble::Delay, Trouble::Step]).count() == 0
+    }
+
     fn of(&self, troubles: &[Trouble]) -> impl Iterator<Item = &Fault> {
         self.faults.iter().filter(move |fault| troubles.contains(&fault.trouble))
     }

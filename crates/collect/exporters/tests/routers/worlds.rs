@@ -101,8 +101,7 @@ impl Trial {
         victim: V,
     ) -> (Rig, Vec<Truth>, impl Fn(&Rig) -> Option<Twin> + use<V>) {
         let (world, before) = (self.world.clone(), dice.clone());
-        let stalls = matches!(self.trouble, Trouble::Stall | Trouble::Drain | Trouble::Starve)
-            && world.format() == Format::Sflow;
+        let stalls = world.only_stalls() && world.format() == Format::Sflow;
         let (rig, truth) = world.run(dice, is_random, &victim);
         (rig, truth, move |rig: &Rig| {
             stalls.then(|| world.twin(&mut before.clone(), is_random, &victim, rig))?
@@ -131,10 +130,12 @@ impl Trial {
                     && off > (50 + rig.precisions[&it]).min(self.world.timer + 550)
             };
             // Its own window is right without it if it might have counted next door.
-            let lacks = is_wrong(own) && off_from(own + (window - own).signum()) > stated.max(50);
+            let depth = off_from(own + (window - own).signum());
+            let lacks = is_wrong(own) && depth > stated.max(50);
             for it in [is_wrong(window).then_some(window), lacks.then_some(own)].into_iter().flatten() {
+                let is_stated = if it == own { depth } else { off } <= 50 + rig.precisions[&it];
                 let is_twins = twin.as_ref().is_some_and(|twin| match self.trouble {
-                    Trouble::Starve => twin.is_undisturbed(it, off <= 50 + rig.precisions[&it]),
+                    Trouble::Starve => twin.is_undisturbed(it, is_stated),
                     _ => twin.is_faultless(it),
                 });
                 let wrong = if is_twins { Wrong::TwinsWindow } else { Wrong::Window };
@@ -260,6 +261,7 @@ fn agents_that_long_runs_have_found_keep_the_promises() {
         9_456, 9_804, 10_342, 11_803, 12_157, 14_720, 14_864, 14_883, 16_359, 16_703, 19_274, 20_123, 21_634,
     ];
     for_each_seed(seeds.into_iter(), check_agent);
+    for_each_seed([90_001_675, 90_002_298].into_iter(), check_in_any_trouble);
 }
 
 /// No twin excuses these.
