@@ -79,6 +79,8 @@ const MAY_COUNT_MORE: u16 = 1 << 11;
 
 /// Ethernet's header, with twelve bytes of tags, labels and checksum.
 pub const LINK_BYTES: u16 = 26;
+/// The same under a deep stack of labels, or in a tunnel.
+const MOST_LINK_BYTES: u16 = 128;
 /// Ethernet pads shorter packets to this.
 const PADDED: u16 = 46;
 
@@ -182,9 +184,10 @@ impl Headers {
     /// The least that the length can be on the wire.
     #[inline]
     pub fn least_length(&self) -> Option<u16> {
+        let link = if self.may_count_more { MOST_LINK_BYTES } else { LINK_BYTES };
         self.length.map(|length| match self.may_count_link {
-            true if self.may_count_more || length <= PADDED + LINK_BYTES => 0,
-            true => length - LINK_BYTES,
+            true if length <= PADDED + link => 0,
+            true => length - link,
             false => length,
         })
     }
