@@ -46,12 +46,6 @@ impl TargetLimits {
         }
     }
 
-    /// Whether one of them is as low as the limit that a rule's flood was proved over.
-    pub(crate) fn have_that_of(&self, rule: &Rule) -> bool {
-        let mut own = self.total.into_iter().chain(self.all.first().map(|it| it.limit));
-        rule.evidence.as_ref().is_some_and(|proof| own.any(|it| it.tighter(proof.limit.limit) == it))
-    }
-
     /// The load that the `own` classes of a second put on each limit.
     fn loads(&self, second: &Second, own: ClassSet) -> impl Iterator<Item = Load> {
         let on_own = self.all.iter().map(move |it| ClassLimit { classes: it.classes & own, ..*it });

@@ -77,6 +77,12 @@ impl Head {
             && !self.lacks_any(self.began_at.epoch()..self.last_known().epoch() - UNREAD_SECONDS)
     }
 
+    /// Whether it has ended without some of its last few seconds. The flood may be whole, but not what the filter dropped.
+    pub fn lacks_last_drops(&self) -> bool {
+        let last = |end: Epoch| (end - UNREAD_SECONDS).max(self.began_at.epoch() + 1)..end;
+        self.ended_at.is_some_and(|at| self.lacks_any(last(at.epoch())))
+    }
+
     /// The least and the most milliseconds from its flood's onset until every edge had its rule. The least runs from the
     /// detection, and the most from the start of the last second that is known to have been under the limits.
     pub fn time_to_block(&self) -> Option<(i64, Option<i64>)> {

@@ -135,10 +135,6 @@ impl Open {
             curve.merge((read != CurveSecond::UNKNOWN).then_some((epoch, read)));
         }
         if let Some(epoch) = attack.proved_in().filter(|_| self.rule.evidence.is_some()) {
-            // A span that ends as a lower limit begins is judged by it, but the second before is not.
-            let is_in_force =
-                |it: &Epoch| TargetLimits::of(&self.rule, plans.at(*it)).have_that_of(&self.rule);
-            let epoch = [epoch, epoch + 1].into_iter().find(is_in_force).unwrap_or(epoch);
             totals.peak = proof(&self.rule).map(|(_, volume)| volume).sum();
             details.raise_vectors(proof(&self.rule));
             curve.merge([(

@@ -166,6 +166,14 @@ impl Attack {
             customer.clone_into(&mut self.customer);
             self.counts_from = self.counts_from.max(since);
         }
+        // A span that ends as a lower limit begins is judged by that, but the second before is not.
+        let [was, is] =
+            [0, 1].map(|later| plans.at(self.proved_in + later).customers.row_around(self.target));
+        let is_lowered = was.zip(is).is_some_and(|(was, is)| {
+            let [old, new] = [was, is].map(|row| row.chosen_limit(self.target));
+            was.customer == is.customer && was.limits != is.limits && new.tighter(old) == new
+        });
+        self.proved_in += Epoch::from(is_lowered && self.proved_in + 1 == self.began_at.epoch());
         // Collectors forward a new row's traffic from its plan's commit on, but until that plan begins it is nobody's.
         let is_owned = |epoch| plans.at(epoch).customers.row_around(self.target).is_some();
         let starts = plans.iter().map(|plan| plan.from).filter(|from| *from <= self.began_at.epoch());

@@ -340,6 +340,14 @@ fn steady_traffic_becomes_an_attack_in_the_second_in_which_it_gets_a_row_or_a_lo
 }
 
 #[test]
+fn drops_are_lower_bounds_if_a_rule_ends_just_after_its_edges_fall_silent() {
+    let mut controller = Controller::under_attack();
+    controller.hear(START..START + 78);
+    controller.end(START + 80);
+    assert_eq!([controller, throughout()].map(|it| it.get(1).head.lacks_last_drops()), [true, false]);
+}
+
+#[test]
 fn a_long_step_shows_its_busiest_second_and_is_incomplete_if_any_is() {
     let mut controller = Controller::under_attack();
     controller.hear(START..START + 25);

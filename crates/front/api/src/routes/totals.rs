@@ -51,7 +51,7 @@ impl Totals {
         let peak_at_most = upper_end(totals.peak, totals.peak_at_most);
         let volume_at_most = upper_end(volume, totals.volume_at_most());
         let flood_seconds_at_most = totals.flood_seconds_at_most().filter(|_| has_all);
-        let dropped_complete = has_all && !totals.lacks_drops;
+        let dropped_complete = has_all && !totals.lacks_drops && !head.lacks_last_drops();
         // With no flood, the volume is what was dropped.
         let has_volume = totals.flood.is_some() || !totals.lacks_drops;
         Self {

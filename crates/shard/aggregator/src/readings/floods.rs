@@ -16,7 +16,7 @@ const MOST_UNRULED: usize = 2000;
 /// Such a flood is read until it has had this many quiet seconds in a row, by when its alert has ended.
 const UNRULED_SECONDS: Epoch = 72;
 /// Collectors send at least this many earlier seconds of a target that comes to be watched.
-const BACKFILLED_SECONDS: Epoch = 3;
+pub(super) const BACKFILLED_SECONDS: Epoch = 3;
 /// A flood is read from this many seconds before it was first over a limit.
 const LEAD_SECONDS: Epoch = 3;
 /// A target is kept for this long after its last second's window has settled.

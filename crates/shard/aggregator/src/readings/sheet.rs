@@ -13,7 +13,7 @@ use ipnet::IpNet;
 use super::absences::Absence;
 use super::doubt::Doubt;
 use super::flood::Flood;
-use super::floods::Floods;
+use super::floods::{BACKFILLED_SECONDS, Floods};
 use super::mending::{Lacking, Mending};
 use super::{Read, Sources};
 use crate::window::Window;
@@ -120,7 +120,13 @@ impl<'a> Sheet<'a> {
             Some(_) if flood.doubted.contains(&epoch) => flood.doubted.remove(epoch..epoch + 1),
             Some(_) => {}
         }
+        // A collector that was cut off before the watch has sent no sums of the seconds before that either.
+        let lacks_backfill = window.status == Status::Complete
+            && (epoch + 1..sources.epoch.min(flood.whole_from + BACKFILLED_SECONDS + 1)).any(|later| {
+                sources.collectors.iter().any(|it| sources.detector.has_heard(*it, later) != Some(true))
+            });
         let has_all_alarms = is_watched
+            && !lacks_backfill
             && !sources.detector.has_forgotten(target, epoch)
             && !self.absences.iter().any(|it| it.is_counted);
         if is_flooded && window.status != Status::Complete {
