@@ -63,7 +63,10 @@ Its class then leaves the follower's scope, at the siblings too, or the next pul
 In 30 cases with pulses of 250 to 600 ms, no TCP is dropped from 2.5 s on. The first form kept a pulse that had been proved before the flood, since it trusted only the rule's first matches to be at every edge.
 Later ones now count too if the first did not stop the flood.
 
-Behind edges that hide their drops, a pulse that outlasts the filter's installation and a vector have the same export for good, and a test holds that both stay dropped. Counters for each match would tell them apart, but they reach only the controllers.
+That form also trusted what any router had exported before the replica's first choice. A simulator seed then lost a vector's match for 230 ms, probably because a quicker sibling's filter had hidden it by then. Only drops that are
+exported half a second after the rule's commit count now.
+
+Behind edges that hide their drops, a pulse that outlasts the filter's installation and a vector have the same export for good, and a test holds that both stay dropped. One that ends just before that stays too. Counters for each match would tell them apart, but they reach only the controllers.
 A rule with no fingerprint has no way to give a class back, and a rate limit makes any traffic fall, so those keep the pulse too.
 
 ## A past that all collectors have lost
@@ -113,6 +116,9 @@ had no usual traffic. On another host it took a short flood for the usual traffi
 
 Siblings could send each other their baselines, but a shard that takes over a row has no sibling with one. So a follower now compares its past with the rule that it finds. If that hits a tenth more of the past than its `collateral` says,
 the past holds the flood, and only what the rule lets through is taken for the service.
+
+Two more pasts were wrong. A replica that had been deaf dated the flood from its return, so the past now ends before any second at 1.5 times the limit. And a collector that had just started counted its wait for templates as quiet time.
+That made the service seem to rise, and a flood seem usual. Its past now begins with its first specimen, if chance does not explain the wait.
 
 ## Ranges that fit by luck
 

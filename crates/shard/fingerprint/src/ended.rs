@@ -23,8 +23,9 @@ const INSTALLING: f32 = 0.5;
 pub(crate) struct Course<'a> {
     pub(crate) traffic: &'a [Timed],
     pub(crate) began: f32,
-    /// The selectors that any edge which stops the flood has, and when the rule's first were chosen.
-    pub(crate) first: (&'a [Selector], f32),
+    /// The selectors that any edge which stops the flood has.
+    pub(crate) first: &'a [Selector],
+    /// When the rule's present selectors were committed.
     pub(crate) changed: f32,
     /// In amounts a second, the traffic before the flood and that of the last choice.
     pub(crate) usual: &'a [Portion],
@@ -78,15 +79,14 @@ impl Course<'_> {
     fn sighted<'a>(&self, own: Vec<&'a Timed>, others: &[Selector]) -> Vec<Sighted<'a>> {
         let is_dropped = |it: &&Timed| {
             let headers = it.portion.shape.headers();
-            [self.first.0, others].iter().all(|all| all.iter().any(|it| headers.are_hit_by(it) == Some(true)))
+            [self.first, others].iter().all(|all| all.iter().any(|it| headers.are_hit_by(it) == Some(true)))
         };
         let dropped = self.traffic.iter().filter(is_dropped).map(|it| (it.router, it.ago[0]));
         let latest = dropped.into_grouping_map().reduce(|latest, _, ago| latest.min(ago));
         let sight = |it: &Timed| {
-            let shown = latest.get(&it.router).copied().unwrap_or(self.began);
-            let shown = if shown <= self.changed - INSTALLING { shown } else { shown.max(self.first.1) };
+            let shown = latest.get(&it.router).copied().filter(|ago| *ago <= self.changed - INSTALLING);
             // A cache may hold the rest of its flow.
-            shown.max(it.lag + 2.0 * (it.ago[0] - it.ago[1]))
+            shown.unwrap_or(self.began).max(it.lag + 2.0 * (it.ago[0] - it.ago[1]))
         };
         own.into_iter().map(|it| (it, sight(it))).collect()
     }

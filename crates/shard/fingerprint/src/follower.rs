@@ -200,17 +200,16 @@ impl Follower {
         &mut self,
         (scope, selectors): (Scope<'_>, &[Selector]),
         recent: &[Timed],
-        now: Time,
+        [committed_at, now]: [Time; 2],
     ) -> Option<Answer> {
-        let (first, chosen_at) =
+        let (first, _) =
             self.first.as_ref().filter(|(_, at)| selectors.len() > 1 && now.ms_since(*at) <= YOUNG_MS)?;
-        let [began, chosen, changed] =
-            [self.began?, *chosen_at, self.changed_at].map(|at| now.ms_since(at) as f32 / 1000.0);
+        let [began, changed] = [self.began?, committed_at].map(|at| now.ms_since(at) as f32 / 1000.0);
         // An edge that still has only the first selectors exports what later ones hit, which matters unless it lets a flood through.
         let left = self.seen.iter().filter(|it| !is_hit(it, first));
         let first =
             if Measure::all(scope.limits).any(|it| it.sum(left.clone()) >= 1.0) { selectors } else { first };
-        let (first, usual) = ((first, chosen), self.usual.as_deref().unwrap_or_default());
+        let usual = self.usual.as_deref().unwrap_or_default();
         let course = Course { traffic: recent, began, first, changed, usual, seen: &self.seen };
         self.work += selectors.len() * recent.len();
         let kept = Some(course.without_pulses(scope, selectors)).filter(|kept| kept != selectors)?;

@@ -436,7 +436,7 @@ impl Detector {
         };
         let wants_usual = std::mem::take(&mut fitting.has_more_usual) || fitting.follower.is_none();
         let onset = fitting.first.0.start;
-        let usual = wants_usual.then(|| view.as_ref().and_then(|it| it.before(onset)));
+        let usual = wants_usual.then(|| view.as_ref().and_then(|it| it.before_flood(onset, scope.limits)));
         let work = PER_SPECIMEN * (100 + traffic.len() + usual.iter().flatten().map(Vec::len).sum::<usize>());
         let peaks = || view.as_ref().map_or([1.0; _], |it| it.peaks(onset));
         let follower = fitting.follower.get_or_insert_with(|| Follower::new(peaks(), now));
@@ -487,14 +487,16 @@ impl Detector {
                 (view.iter().flat_map(|it| it.timed()).collect_vec(), fitting.follower.as_mut()?);
             if std::mem::take(&mut fitting.has_more_usual) {
                 follower.set_usual(
-                    view.and_then(|it| it.before(fitting.first.0.start)),
+                    view.and_then(|it| it.before_flood(fitting.first.0.start, &limits)),
                     scope,
                     before.collateral_share(),
                 );
             }
             let drops = self.plan.customers.row_around(target).is_some_and(|row| row.action == Action::Drop);
             let rule = (scope, &before.selectors[..]);
-            let narrower = (drops && has_time).then(|| follower.give_back(rule, &recent, now)).flatten();
+            let committed =
+                self.tree.fine.get(&target).filter(|_| drops && has_time && fitting.repeat.is_none());
+            let narrower = committed.and_then(|(_, at)| follower.give_back(rule, &recent, [*at, now]));
             let answer = narrower.or_else(|| follower.review(rule, recent, has_time, now));
             self.reviews.debt.0 += follower.take_work() as f32;
             answer.into_iter().for_each(|answer| fitting.advance(answer, scope, now));

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use floodwall_fingerprint::{Peaks, Timed, thin};
-use floodwall_model::{Class, Portion};
+use floodwall_model::{Class, ClassLimit, Portion, Volume};
 use floodwall_wire::alarm::{Description, Tag};
 use floodwall_wire::dual::Source;
 use itertools::Itertools;
@@ -25,6 +25,11 @@ const MARGIN: Slice = 2 * SECOND;
 const SHORTEST_PAST: Slice = 3 * SECOND / 4;
 /// The collectors whose past is known must carry this part of a flood.
 const LEAST_KNOWN: f32 = 0.25;
+/// No chance brings a second of usual traffic to this load.
+const FLOODED: f64 = 1.5;
+/// A collector with a shorter past has just started, and may have spent some of that waiting for templates. It has, if the
+/// time before its first specimen has this log-likelihood ratio.
+const STARTED: (Slice, f32) = (8 * SECOND, 8.0);
 /// A short span with so many specimens may lose this part of its packets at its start.
 const MANY: usize = 64;
 const LEAD: f32 = 0.05;
@@ -222,6 +227,25 @@ impl View<'_> {
         })
     }
 
+    /// As [`Self::before`], for a flood that may have begun while this replica heard nothing.
+    pub(super) fn before_flood(&self, onset: Slice, limits: &[ClassLimit]) -> Option<Vec<Portion>> {
+        let mut loads = [0.0; (KEPT / SECOND) as usize];
+        for it in &self.specimens {
+            let (age, [packets, bytes]) =
+                (onset - 1 - (it.arrived - Slice::from(it.lag)), it.portion.amounts.map(|it| it as u64));
+            let applying = limits.iter().filter(|limit| limit.classes.contains(it.portion.class));
+            if let Some(sum) =
+                loads.get_mut(age.div_euclid(SECOND) as usize).filter(|_| Slice::from(it.length) < SECOND)
+            {
+                *sum += applying.map(|it| it.limit.load(Volume { packets, bytes })).fold(0.0, f64::max);
+            }
+        }
+        let earlier = loads.iter().rposition(|load| *load >= FLOODED).filter(|nth| *nth > 0);
+        earlier
+            .and_then(|nth| self.before(onset - (nth as Slice + 1) * SECOND))
+            .or_else(|| self.before(onset))
+    }
+
     /// The traffic before a flood, in amounts a second, if enough of it is known. It goes by arrival, so that flow caches and
     /// late routers count in full. A collector whose past is not known is taken to have carried as much of it as of the flood.
     pub(super) fn before(&self, onset: Slice) -> Option<Vec<Portion>> {
@@ -234,10 +258,19 @@ impl View<'_> {
         let (onset, oldest) = (since.map(|it| it.arrived).min().unwrap_or(onset), self.present - KEPT);
         let earliest = self.known_from.iter().flatten().min()?.max(&oldest);
         let end = onset - MARGIN.min((onset - earliest) / 3);
-        let window = |from: &Option<Slice>| {
-            Some((*from)?.max(oldest)..end).filter(|it| it.end - it.start >= SHORTEST_PAST)
+        let mut firsts = vec![(end, 0.0); self.known_from.len()];
+        for it in self.specimens.iter().filter(|it| it.arrived < end) {
+            if let Some((first, count)) = firsts.get_mut(usize::from(it.collector)) {
+                (*first, *count) = (it.arrived.min(*first), *count + f32::from(it.length == 0));
+            }
+        }
+        let window = |(from, (first, count)): (&Option<Slice>, (Slice, f32))| {
+            let from = (*from)?.max(oldest);
+            let evidence = (count - 1.0) * ((end - from) as f32 / (end - first).max(1) as f32).ln();
+            let was_deaf = onset - from < STARTED.0 && first > from && evidence >= STARTED.1;
+            Some(if was_deaf { first } else { from }..end).filter(|it| it.end - it.start >= SHORTEST_PAST)
         };
-        let windows = self.known_from.iter().map(window).collect_vec();
+        let windows = self.known_from.iter().zip(firsts).map(window).collect_vec();
         let window_of = |it: &Specimen| windows.get(usize::from(it.collector))?.as_ref();
         let [mut known, mut all] = [1e-3; 2];
         for it in self.specimens.iter().filter(|it| it.arrived >= onset) {
