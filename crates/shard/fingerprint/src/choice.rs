@@ -106,6 +106,8 @@ pub(crate) struct Choice<'a> {
     bases: Vec<Selector>,
     /// In the scope's classes.
     now: Vec<Portion>,
+    /// Into how many of those a flow was cut, on average.
+    alike: f32,
     usual: Option<(Vec<Portion>, f32)>,
     /// The traffic in other classes that must fit under the limit too.
     outside: &'a [Portion],
@@ -122,7 +124,10 @@ impl<'a> Choice<'a> {
         let inside = |all: &[Portion]| all.iter().copied().filter(|it| scope.holds(it)).collect_vec();
         let usual =
             usual.map(|all| (inside(&with_openings(all.to_vec())), all.iter().map(|it| it.amounts[0]).sum()));
-        Self { scope, bases: scope.coarse(), now: in_samples(inside(now)), usual, outside, work: 0 }
+        let flows = inside(now);
+        let (count, now) = (flows.len(), in_samples(flows));
+        let alike = (now.len() as f32 / count as f32).max(1.0);
+        Self { scope, bases: scope.coarse(), now, alike, usual, outside, work: 0 }
     }
 
     fn search(&self, measure: Measure) -> Search {
@@ -228,7 +233,8 @@ impl<'a> Choice<'a> {
 
     fn may_replace(&self, old: &[Selector], new: &[Selector]) -> bool {
         old.iter().all(|it| is_held(*it, new))
-            || Measure::all(self.scope.limits).all(|measure| self.search(measure).may_replace(old, new))
+            || Measure::all(self.scope.limits)
+                .all(|measure| self.search(measure).may_replace(old, new, self.alike))
     }
 
     /// Matches that are plainly better than a rule's, and as sure to leave less than every limit.

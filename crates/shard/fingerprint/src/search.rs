@@ -284,13 +284,13 @@ impl Search {
     }
 
     /// Whether some matches surely stop the flood that others have been stopping. Where they do not hold those, samples that were
-    /// never drawn may have been, and in a large flood each of those is more than the limit.
-    pub(crate) fn may_replace(&self, old: &[Selector], new: &[Selector]) -> bool {
+    /// never drawn may have been, and in a large flood each of those is more than the limit. So many are `alike`, as parts of one flow.
+    pub(crate) fn may_replace(&self, old: &[Selector], new: &[Selector], alike: f32) -> bool {
         let given_up = old.iter().copied().filter(|old| !new.iter().any(|it| it.holds(*old))).collect_vec();
         let hit = self.now.all.without(self.now.left_by(&given_up));
         let (left, sample) = (self.now.left_by(new), self.now.loads.sum(hit) / hit.count().max(1) as f32);
         let lost = (hit & left).count() as f32;
-        let doubt = sample * ((3 + new.len()) as f32 + 2.0 * lost.sqrt());
+        let doubt = sample * alike * ((3 + new.len()) as f32 + 2.0 * (lost / alike).sqrt());
         given_up.is_empty() || self.outside + self.now.loads.sum(left) + doubt < 1.0
     }
 

@@ -207,7 +207,11 @@ impl View<'_> {
     pub(super) fn peaks(&self, onset: Slice) -> Peaks {
         let end = onset - PULSES.1;
         let known = self.known_from.iter().flatten().min().map_or(0, |from| end - from);
-        let spans = (known / PULSES.1).clamp(1, PULSES.0);
+        if known < PULSES.0 * PULSES.1 {
+            // Collectors that have only just started may not have heard all their routers, so any rise may be usual.
+            return [f32::MAX; _];
+        }
+        let spans = PULSES.0;
         let mut classes = [([0.0; PULSES.0 as usize], 0.0); Class::ALL.len()];
         for it in &self.specimens {
             let (sums, by_chance) = &mut classes[it.portion.class as usize];
@@ -220,8 +224,7 @@ impl View<'_> {
             }
         }
         classes.map(|(sums, by_chance): ([f32; _], f32)| {
-            let (sums, spans) = (&sums[..spans as usize], spans as f32);
-            let mean = sums.iter().sum::<f32>() / spans;
+            let mean = sums.iter().sum::<f32>() / spans as f32;
             let is_pulsed = sums.iter().map(|sum| (sum - mean).powi(2)).sum::<f32>() > 2.0 * by_chance;
             if is_pulsed { sums.iter().copied().fold(mean, f32::max) / mean } else { 1.0 }
         })
