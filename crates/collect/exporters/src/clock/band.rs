@@ -116,7 +116,10 @@ impl Clock {
             self.steps.spoil_doubted(Span { from, to: until }, lag, now);
             self.steps.absorb(now);
         }
-        if self.blur() > 0 || now > self.disturbance.shaken_until {
+        if self.blur() > 0
+            || !(now <= self.disturbance.shaken_until
+                || self.front.is_some() && self.steps.is_unmeasured(now))
+        {
             return fell_at.is_some() && self.blur() == 0;
         }
         // A jump is not over until the rest of its fall has been made up.

@@ -248,16 +248,25 @@ impl Clock {
         self.pending.as_ref().map(|pending| pending.since).into_iter().chain(self.odd_since).min()
     }
 
-    /// Takes the ends of a datagram's [`HEAVY`] flows. Many flows in order show a step by themselves, and a tick that is
-    /// not seen closely would settle nothing.
+    /// Takes the ends of a datagram's [`HEAVY`] flows. Many flows in order show a step by themselves, and a slow timer
+    /// that keeps its phase would settle nothing.
     #[inline]
     pub(crate) fn observe_heavy(&mut self, header: Stamp, ends: impl Iterator<Item = Ms>, arrival: Arrival) {
         let is_blind = |front: &&Front| !front.is_ordered() || front.is_thin() || front.reach() > SECOND / 2;
-        let needs_tick =
-            self.dial.whole_seconds && self.coarseness() <= SECOND / 2 && arrival.order != Order::Late;
+        let needs_tick = self.dial.whole_seconds && arrival.order != Order::Late;
         let Some(front) = self.front.as_ref().filter(|front| needs_tick && is_blind(front)) else { return };
+        let is_seldom = self.coarseness() > SECOND / 2;
+        if is_seldom && front.unevenness() <= STEADY {
+            return;
+        }
         let offsets = (self.estimate.offset, front.usual_distance());
-        if let Some(pending) = Pending::of(header, ends, offsets, arrival.at) {
+        let pending = Pending::of(header, ends, offsets, arrival.at);
+        if is_seldom {
+            // No one header settles it, so it waits for as long as any odd flow may.
+            self.front.iter_mut().filter(|_| pending.is_some()).for_each(|front| front.fell_at = arrival.at);
+            return self.await_sign(arrival.at);
+        }
+        if let Some(pending) = pending {
             self.pending = Some(pending.after(self.pending.as_ref()));
         }
         let late = arrival.at - self.estimate.offset.moment_of(header) - self.grain();
@@ -270,7 +279,10 @@ impl Clock {
     fn await_sign(&mut self, now: Ms) {
         let is_believed = self.dial.whole_seconds && !self.disturbance.is_near_a_fault(now, 0);
         self.odd_since = self.front.as_ref().filter(|_| is_believed).and_then(|front| {
-            let is_late = front.is_ordered() && front.disorder() > LATE_SIGN.0;
+            // A cache's next header can show a step only if its scans are uneven, and a fresh flow rules one out.
+            let may_show =
+                || front.unevenness() > STEADY && front.distance() - front.usual_distance() > 2 * HARMLESS;
+            let is_late = front.disorder() > LATE_SIGN.0 && (front.is_ordered() || may_show());
             let wait = if is_late { LATE_SIGN.1 } else { SIGN };
             if now - front.fell_at < wait || (is_late && self.crowding.is_like_a_step()) {
                 Some(now - wait)
@@ -344,7 +356,10 @@ impl Clock {
             self.disturbance.note_step(now + SECOND);
         }
         if order == Order::Late || (header < self.dial.newest && !runs_back) {
-            if order == Order::Next {
+            // A steady step takes back a tick that has only just come, but not between two bursts that are further apart.
+            let may_be_steady =
+                self.front.is_some() && self.usual_pause.max(now - self.dial.ticked_at) <= STEADY;
+            if order == Order::Next && !may_be_steady {
                 self.disturbance.note_unsteady(now);
             }
             let ends = Ends::read(header, ends, BELIEVABLE, self.front.as_ref());

@@ -91,10 +91,14 @@ impl Steps {
         }
     }
 
-    /// Whether a datagram has lately been late, or a step has met the present doubt.
+    /// Whether a datagram has lately been late, or a step has yet to be measured.
     pub(super) fn was_unsteady(&self, now: Ms) -> bool {
-        now - self.late_at < ABSORBED
-            || self.doubted_since(now).is_some_and(|since| since <= self.stepped_until)
+        now - self.late_at < ABSORBED || self.is_unmeasured(now)
+    }
+
+    /// Whether a step has met the present doubt, so that the offset may have further to go.
+    pub(super) fn is_unmeasured(&self, now: Ms) -> bool {
+        self.doubted_since(now).is_some_and(|since| since <= self.stepped_until)
     }
 
     /// Whether a pause may be why datagrams are late.

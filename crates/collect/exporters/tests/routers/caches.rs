@@ -125,6 +125,39 @@ pub(crate) fn check_cache_that_steps(dice: &mut Dice) -> Result<(), String> {
 }
 
 #[test]
+fn a_step_back_that_an_uneven_scan_shows_just_after_its_flows_blocks_nobody() {
+    for (at, is_one_flow) in (23_100..24_000).step_by(200).flat_map(|at| [(at, false), (at, true)]) {
+        let (mut rig, mut router) = (Rig::new([]), Router::new(Format::Ipfix));
+        let clock = |time: i64| START + time - if time < at { 0 } else { 700 };
+        // The first scan after the step is so late in its second that its header is as it would have been.
+        let scans =
+            Vec::from_iter((2..30).map(|second| second * 1_000 + [950, 500, 50][second as usize % 3]));
+        for (&last, &now) in scans.iter().zip(&scans[1..]) {
+            let item = |start, end, host, packets| Item {
+                number: 0,
+                start: clock(start),
+                end: clock(end),
+                input: 1,
+                egress: false,
+                host,
+                packets,
+            };
+            let mut items = match is_one_flow {
+                true => vec![item(last, now - 5, 0, (now - last) as u64 / 5)],
+                false => (last..now).step_by(5).map(|time| item(time, time, 0, 1)).collect(),
+            };
+            items.push(item(now - 15_000, now - 15_000, 1, 1));
+            for batch in items.chunks(25) {
+                let datagram = router.write(Head { unix_ms: clock(now), ..router.head }, batch, now);
+                rig.run_to(now).inject(router.source, datagram);
+                router.count_sent(batch.len() as u32);
+            }
+        }
+        assert_eq!(crossed_at(evidence(&rig), 200.0 / 0.75), None, "a step at {at}, one flow: {is_one_flow}");
+    }
+}
+
+#[test]
 fn a_queue_on_the_path_delays_a_caches_lasting_flood_by_no_more_than_its_length() {
     for_each_seed(0..100, |dice| {
         let (mut cache, from) = (Cache::draw(dice), WARM + dice.roll(0..20_000));

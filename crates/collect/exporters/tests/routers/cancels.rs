@@ -71,6 +71,9 @@ fn a_step_back_blocks_nobody_near_a_fault_that_shows() {
 #[test]
 fn faults_that_cancel_in_every_header_send_a_steady_routers_flood_which_is_blocked() {
     assert_eq!(play(&mut Dice::new(60_000_243)), Ok(true));
+    let mut after_a_pause = Dice::new(106_002_951);
+    after_a_pause.is_close = true;
+    assert_eq!(play(&mut after_a_pause), Ok(true));
 }
 
 #[test]

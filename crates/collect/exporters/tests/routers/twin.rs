@@ -1,6 +1,6 @@
 //! The steady IPFIX router that sends the same bytes as one whose faults cancel in its headers.
 //!
-//! Its clock never steps, its path keeps its delay to within 100 ms, it never falls silent, and it sends no flow before
+//! Its clock never steps, its path keeps its delay to within 100 ms, it is over any stall, and it sends no flow before
 //! that has ended. Its traffic passed when its stamps say, so a flood among them is owed its block within a second.
 
 use floodwall_flow::Format;
@@ -42,18 +42,22 @@ fn traffic(sent: &[Sent], timer: i64, until: i64) -> Option<Vec<Evidence>> {
     let sent = &sent[..=sent.iter().rposition(|it| it.arrived <= until)?];
     // Going back from there, these are the bounds on how far its clock is ahead of the arrivals.
     let (mut least, mut most, mut next) = (i64::MIN, i64::MAX, until);
+    // A pause that leaves the clock alone is no step. Its backlog has drained by then.
+    let mut resumed = None;
     let is_steady = |it: &&Sent| {
         let (first, last) = it.readings();
         let bounds = (least.max(first - it.arrived), most.min(last - it.arrived));
         let fits = bounds.0 - bounds.1 <= STEADY
-            && next - it.arrived <= timer + STEADY
             && it.items.iter().all(|item| item.start <= item.end && item.end <= last);
         if fits {
+            resumed =
+                resumed.or((next - it.arrived > timer + STEADY).then_some(next + 4 * (next - it.arrived)));
             ((least, most), next) = (bounds, it.arrived);
         }
         fits
     };
     let steady = &sent[sent.len() - sent.iter().rev().take_while(is_steady).count()..];
+    let believed = resumed.unwrap_or(0).max(next + FOLLOWED_IN);
     let (mut left, mut traffic) = (i64::MIN, Vec::new());
     for it in steady {
         left = left.max(it.arrived - STEADY).max(it.readings().0 - least);
@@ -61,7 +65,7 @@ fn traffic(sent: &[Sent], timer: i64, until: i64) -> Option<Vec<Evidence>> {
         if left > it.arrived || twins != encode(Format::Ipfix, &it.head, &it.items) {
             return None;
         }
-        let flows = it.items.iter().filter(|item| item.host == 0 && item.end - least >= next + FOLLOWED_IN);
+        let flows = it.items.iter().filter(|item| item.host == 0 && item.end - least >= believed);
         traffic.extend(
             flows.map(|item| Evidence::exact(item.start - least, item.end - least, it.arrived, item.packets)),
         );
