@@ -179,6 +179,35 @@ fn a_totals_first_rules_are_enough_on_average_and_within_one_of_what_its_samples
     assert!(all >= 8 * 40, "{all}");
 }
 
+#[test]
+fn what_a_totals_rules_leave_gets_more_within_a_second_of_passing_the_test_of_chance() {
+    let mut owed = 0;
+    for (total, load, seed) in itertools::iproduct!([20, 100], [2.0, 12.0], 0..10) {
+        let outcome = random_carpet(total, load, seed);
+        let samples = (0..16).flat_map(|nth| at_random(nth, load * total as f64 / 16.0, 2000..14_000, seed));
+        let samples = samples.sorted().collect_vec();
+        for now in (outcome.blocks[0].0..13_000).step_by(100) {
+            let rules = outcome.rules_at(now);
+            let left = samples.iter().filter(|(_, host)| !rules.keys().any(|it| it.contains(host)));
+            let left = left.map(|(at, _)| *at).take_while(|at| *at < now).collect_vec();
+            let found = |ms: i64| (left.len() - left.partition_point(|at| *at < now - ms)) as f64;
+            let beats_chance = |ms: i64| {
+                let (found, innocent) =
+                    (found(ms), chance::INNOCENT_LOAD * total as f64 * ms as f64 / 1000.0);
+                found > innocent && found * (found / innocent).ln() - found + innocent >= chance::THRESHOLD
+            };
+            if found(1000) > total as f64 && (200..now).step_by(100).any(beats_chance) {
+                assert!(
+                    outcome.rules_at(now + 1000).len() > rules.len(),
+                    "{total} {load} {seed} {now}: {outcome:?}"
+                );
+                owed += 1;
+            }
+        }
+    }
+    assert!(owed > 0);
+}
+
 /// `journal/customer-totals.md` has its figures.
 #[test]
 #[ignore = "a measurement"]
