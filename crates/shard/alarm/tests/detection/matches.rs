@@ -435,10 +435,14 @@ fn a_replica_that_restarts_in_a_flood_spares_the_service_when_that_flood_changes
 #[test]
 fn a_replica_that_missed_a_floods_start_does_not_take_that_for_the_usual_traffic() {
     for seed in 0..5 {
-        let mut shard = Shard::with_collectors(vec![row("10.1.0.0/16", [100, 1000, 20_000])], 1).seeded(seed);
+        let mut shard = shard().seeded(seed);
         shard.carry(&victim(), &voice(), 20.0, -2500..END);
         shard.carry(&victim(), &one_length(600), 200.0, ONSET..END);
-        (shard.dead_from, shard.dead_until) = (START.plus_ms(ONSET - 2000), START.plus_ms(ONSET + 3500));
+        // Another replica has had the flood's first sums, and its rule has yet to come here.
+        shard.commits = false;
+        shard.play_until(ONSET + 3500);
+        shard.restart_replica();
+        shard.commits = true;
         shard.play();
         let collateral = fingerprint(&shard, host()).collateral_share();
         assert!(collateral.is_some_and(|it| it <= 0.06), "{collateral:?}{}", shard.story());
