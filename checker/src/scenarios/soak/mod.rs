@@ -10,7 +10,7 @@ mod workload;
 
 use std::thread::{JoinHandle, spawn};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 
 use self::clients::Client;
@@ -59,6 +59,7 @@ pub(crate) struct Load {
 }
 
 pub(super) fn soak(setting: &Setting) -> Result<Report> {
+    ensure!(setting.soak.load.seconds >= 60, "a soak needs --seconds of 60 or more");
     let end = 10.0 + f64::from(setting.soak.load.seconds);
     let Workload { mut plan, orders, changes, dropping, .. } = Workload::new(setting, end);
     plan.settings.extend(devices::SETTINGS.into_iter().chain([clients::HOOK]));

@@ -114,7 +114,7 @@ impl Workload {
         let latest = (self.end - spare - length - 1.0).max(20.0);
         let second = self.plan.random.random_range(20..=latest as u32);
         let from = self.plan.phase(second.into());
-        from..from + length
+        from..(from + length).min(self.end - spare)
     }
 
     /// Every tenth has an innocent beside it, and another tenth get an operator's matches too.
@@ -218,7 +218,7 @@ impl Workload {
     fn hidden_flood(&mut self, six: bool) {
         let (target, during) = (host_in(self.row(six)), self.time(40..90, UNREPORTED));
         let block = self.plan.flood(target, TWICE, during.start..during.start + 6.0);
-        (block.during.end, block.leeway) = (during.end.min(self.end) - UNREPORTED, 2.0 * UNREPORTED);
+        (block.during.end, block.leeway) = (during.end - UNREPORTED, 2.0 * UNREPORTED);
         self.dropping.push(Dropping { target, rate: TWICE, during: during.start + 2.0..during.end });
     }
 
