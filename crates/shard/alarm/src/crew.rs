@@ -16,7 +16,7 @@ const IDLE_CALLS: u32 = 20;
 
 /// So many items are worth waking a helper for, if each is a target's whole log, or one sum.
 pub const TARGETS: usize = 32;
-pub(crate) const SUMS: usize = 512;
+pub(crate) const SUMS: usize = 16_384;
 
 static HELPERS: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS) - 1);

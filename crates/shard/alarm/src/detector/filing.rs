@@ -1,12 +1,11 @@
 //! Puts the alarms' sums and totals in their logs, and tells the tracks of them.
 //!
 //! Nearly all of the cost is in waiting for memory, and a storm brings millions a second. So each step is taken for a whole
-//! batch before the next, and a large one is divided among threads by node.
+//! batch before the next, and a large one is sorted, so that a node is fetched once for all collectors' pieces.
 
 use floodwall_model::Time;
 use floodwall_wire::alarm::TOTAL_SLICES;
 use ipnet::IpNet;
-use prefetch_index::prefetch_index;
 
 use super::Detector;
 use super::series::Piece;
@@ -15,10 +14,13 @@ use super::tree::{Node, wider};
 use crate::crew::{SUMS, parts, spread};
 use crate::is_wide;
 
-/// The end of a log is fetched so many pieces ahead, and its node twice as many.
+/// The end of a log is fetched so many pieces ahead.
 const AHEAD: usize = 6;
-/// The nodes are cut into this many shelves for each thread, since a storm's new ones lie side by side.
-const SHELVES: usize = 16;
+/// A batch of so many pieces is sorted onto so many shelves, each of whose nodes fit the processor's cache.
+pub(super) const LARGE_BATCH: usize = 4096;
+const SHELVES: usize = 128;
+/// Its memory is kept for this long.
+const KEPT_MS: i64 = 5000;
 
 /// What a piece's alarm says of it.
 #[derive(Clone, Copy, Default)]
@@ -38,16 +40,23 @@ pub(super) struct Arrival {
     pub(super) piece: Piece,
     pub(super) is_backfill: bool,
     pub(super) terms: Terms,
-    /// Its host, or a total's target.
-    to: IpNet,
-    /// That of its node.
-    place: Option<usize>,
+    /// That of its host's prefix, or of a total's target.
+    length: u8,
+    /// That of its node, once it is settled.
+    place: u32,
     is_logged: bool,
 }
 
 impl Arrival {
     pub(super) fn new(piece: Piece, to: IpNet, is_backfill: bool) -> Self {
-        Self { piece, is_backfill, terms: Terms::default(), to, place: None, is_logged: true }
+        Self {
+            piece,
+            is_backfill,
+            terms: Terms::default(),
+            length: to.prefix_len(),
+            place: 0,
+            is_logged: true,
+        }
     }
 
     fn is_total(&self) -> bool {
@@ -71,40 +80,30 @@ impl Arrival {
 }
 
 /// Some nodes, and what is for them.
-struct Shelf<'a> {
-    nodes: &'a mut indexmap::map::Slice<IpNet, Node>,
-    /// Each with the place of its node among those.
-    arrivals: Vec<(usize, &'a Arrival)>,
+struct Shelf<'n, 'a> {
+    first: usize,
+    nodes: &'n mut indexmap::map::Slice<IpNet, Node>,
+    arrivals: &'a [Arrival],
     /// The tracks that have become due, and when.
     due: Vec<(Time, IpNet)>,
     /// The arrivals that wider targets must hear of.
     rest: Vec<&'a Arrival>,
 }
 
-impl Shelf<'_> {
-    #[inline]
-    fn prefetch_after(&self, nth: usize) {
-        if let Some(&(place, arrival)) = self.arrivals.get(nth + 2 * AHEAD) {
-            (0..2).for_each(|end| prefetch_index(std::slice::from_ref(arrival), end));
-            prefetch_index(std::slice::from_ref(&self.nodes[place].log), 0);
-            prefetch_index(std::slice::from_ref(&self.nodes[place].has_wider), 0);
-            self.nodes[place].track.iter().for_each(Track::prefetch);
-        }
-        if let Some((place, _)) = self.arrivals.get(nth + AHEAD) {
-            self.nodes[*place].log.prefetch_end();
-        }
-    }
-
+impl Shelf<'_, '_> {
     fn file(&mut self, now: Time) {
-        for (nth, (place, arrival)) in self.arrivals.iter().enumerate() {
-            self.prefetch_after(nth);
-            let (prefix, node) = self.nodes.get_index_mut(*place).expect("it is for this shelf");
+        for (nth, arrival) in self.arrivals.iter().enumerate() {
+            if let Some(later) = self.arrivals.get(nth + AHEAD) {
+                self.nodes[later.place as usize - self.first].log.prefetch_end();
+            }
+            let place = self.nodes.get_index_mut(arrival.place as usize - self.first);
+            let (prefix, node) = place.expect("it is for this shelf");
             if arrival.is_logged || node.track.as_ref().is_some_and(|it| arrival.may_follow_excerpt(it)) {
                 node.log.push(arrival.piece);
             }
             let (due, is_covered) = node.track.as_mut().map_or((None, false), |it| arrival.note(it, now));
             let goes_on = node.has_wider && !is_covered && !arrival.is_total();
-            self.rest.extend(goes_on.then_some(*arrival));
+            self.rest.extend(goes_on.then_some(arrival));
             if let Some((track, due)) = node.track.as_mut().zip(due) {
                 track.due = Some(due);
                 self.due.push((due, *prefix));
@@ -113,33 +112,59 @@ impl Shelf<'_> {
     }
 }
 
-fn shelves_for(pieces: usize) -> usize {
-    Some(parts(pieces, SUMS)).filter(|threads| *threads > 1).map_or(1, |threads| SHELVES * threads)
+/// Room for a large batch, which is kept while those come.
+#[derive(Default)]
+pub(super) struct Sorter {
+    sorted: Vec<Arrival>,
+    used_at: Time,
+}
+
+impl Sorter {
+    /// Each shelf's arrivals, in the order of their coming. A shelf has two to the power of `bits` nodes.
+    fn sort(&mut self, arrivals: &[Arrival], bits: u32) -> Vec<&[Arrival]> {
+        let (shelf_of, mut counts) = (|it: &Arrival| it.place as usize >> bits, [0; SHELVES]);
+        arrivals.iter().for_each(|it| counts[shelf_of(it)] += 1);
+        let mut sum = 0;
+        let mut next = counts.map(|count| {
+            sum += count;
+            sum - count
+        });
+        self.sorted.extend_from_slice(arrivals.get(self.sorted.len()..).unwrap_or_default());
+        for arrival in arrivals {
+            self.sorted[next[shelf_of(arrival)]] = *arrival;
+            next[shelf_of(arrival)] += 1;
+        }
+        next.into_iter().zip(counts).map(|(end, count)| &self.sorted[end - count..end]).collect()
+    }
 }
 
 impl Detector {
     pub(super) fn file(&mut self) {
-        let mut arrivals = std::mem::take(&mut self.pieces);
-        arrivals.iter_mut().for_each(|arrival| self.settle_place(arrival));
-        let (now, each) = (self.now, self.tree.nodes.len().div_ceil(shelves_for(arrivals.len())).max(1));
+        let (mut arrivals, mut sorter) = (std::mem::take(&mut self.pieces), std::mem::take(&mut self.sorter));
+        arrivals.retain_mut(|arrival| self.settle_place(arrival));
+        let (now, mut each) = (self.now, self.tree.nodes.len());
+        let by_shelf = if arrivals.len() < LARGE_BATCH {
+            vec![&arrivals[..]]
+        } else {
+            (each, sorter.used_at) = (each.div_ceil(SHELVES).next_power_of_two(), now);
+            sorter.sort(&arrivals, each.ilog2())
+        };
         let (mut shelves, mut nodes) = (Vec::new(), self.tree.nodes.as_mut_slice());
-        while !nodes.is_empty() {
+        for (nth, arrivals) in by_shelf.into_iter().enumerate() {
             let (own, others) = nodes.split_at_mut(each.min(nodes.len()));
-            shelves.push(Shelf { nodes: own, arrivals: Vec::new(), due: Vec::new(), rest: Vec::new() });
+            let shelf = Shelf { first: nth * each, nodes: own, arrivals, due: Vec::new(), rest: Vec::new() };
+            shelves.extend((!arrivals.is_empty()).then_some(shelf));
             nodes = others;
         }
-        for (arrival, place) in arrivals.iter().filter_map(|it| Some((it, it.place?))) {
-            shelves[place / each].arrivals.push((place % each, arrival));
-        }
-        spread(&mut shelves, SHELVES, |shelf| shelf.file(now));
-        shelves
-            .iter()
-            .flat_map(|shelf| &shelf.due)
-            .for_each(|(due, target)| self.agenda.enter(*target, *due));
-        let rest = Vec::from_iter(shelves.iter().flat_map(|shelf| &shelf.rest).map(|arrival| **arrival));
-        rest.iter().for_each(|arrival| self.tell_wider(arrival));
+        let shelves_a_thread = (shelves.len() / parts(arrivals.len(), SUMS)).max(1);
+        spread(&mut shelves, shelves_a_thread, |shelf| shelf.file(now));
+        let (due, rest): (Vec<_>, Vec<_>) = shelves.into_iter().map(|shelf| (shelf.due, shelf.rest)).unzip();
+        due.into_iter().flatten().for_each(|(due, target)| self.agenda.enter(target, due));
+        rest.into_iter().flatten().for_each(|arrival| self.tell_wider(arrival));
         arrivals.clear();
-        self.pieces = arrivals;
+        if sorter.sorted.is_empty() || now.ms_since(sorter.used_at) < KEPT_MS {
+            (self.pieces, self.sorter) = (arrivals, sorter);
+        }
     }
 
     #[inline]
@@ -151,40 +176,38 @@ impl Detector {
         }
         // A replica that is behind logs nothing of the floods that it has proved.
         arrival.is_logged = !arrival.terms.is_stale || !(is_total || self.tree.is_covered(place, *tag));
-        arrival.place = Some(place);
+        arrival.place = place as u32;
     }
 
-    /// Finds a piece's node, makes one for a host that has none, and takes out what may be a copy.
+    /// Finds a piece's node, and makes one for a host that has none. False if there is none, or the piece may be a copy.
     #[inline]
-    fn settle_place(&mut self, arrival: &mut Arrival) {
+    fn settle_place(&mut self, arrival: &mut Arrival) -> bool {
         let Terms { is_spare, is_doubled, .. } = arrival.terms;
         let (host, customers) = (arrival.piece.host, &self.plan.customers);
-        if let Some(place) = self.tree.find(arrival.to) {
-            self.direct(arrival, place);
-        } else if !arrival.is_total()
-            && let Some(id) = customers.owner(host)
-        {
-            let place = self.tree.place_around(host, customers.row(id));
-            self.direct(arrival, place);
-        }
-        let (Some(place), piece) = (arrival.place, &arrival.piece) else { return };
+        let to = IpNet::new_assert(host, arrival.length);
+        let place = self.tree.find(to).or_else(|| {
+            let id = customers.owner(host).filter(|_| !arrival.is_total())?;
+            Some(self.tree.place_around(host, customers.row(id)))
+        });
+        let Some(place) = place else { return false };
+        self.direct(arrival, place);
+        let piece = &arrival.piece;
         if arrival.is_total() {
             arrival.is_logged &= !is_doubled;
-            if is_doubled || is_wide(arrival.to) {
+            if is_doubled || is_wide(to) {
                 self.tree.mute(place, &piece.share);
             }
-        } else if let Some(totalled) =
-            (is_spare || is_doubled).then(|| self.totalled_copy(piece, place, is_spare)).flatten()
-        {
-            if !is_spare {
-                self.tree.mute(totalled, &piece.share);
-            }
-            arrival.place = None;
+            return true;
         }
+        let totalled = (is_spare || is_doubled).then(|| self.totalled_copy(piece, place, is_spare)).flatten();
+        if let Some(totalled) = totalled.filter(|_| !is_spare) {
+            self.tree.mute(totalled, &piece.share);
+        }
+        totalled.is_none()
     }
 
     fn tell_wider(&mut self, arrival: &Arrival) {
-        let Some((prefix, node)) = arrival.place.and_then(|place| self.tree.nodes.get_index(place)) else {
+        let Some((prefix, node)) = self.tree.nodes.get_index(arrival.place as usize) else {
             return;
         };
         _ = wider(*prefix, node.row).any(|target| {

@@ -6,7 +6,7 @@ use floodwall_model::chance::Samples;
 use floodwall_model::{FURTHEST_AHEAD_MS, Level, Plan, Time};
 use floodwall_wire::alarm::{Alarm, OF_CUSTOMER, Run, SLICE_MS, Signs, Sum, Tag, Total};
 
-use super::filing::{Arrival, Terms};
+use super::filing::{Arrival, LARGE_BATCH, Terms};
 use super::log::HORIZON;
 use super::series::{Age, Amount, Grade, Piece, Share, Slice};
 use super::warmth::Warm;
@@ -18,8 +18,8 @@ const AHEAD: Slice = (FURTHEST_AHEAD_MS / SLICE_MS) as Slice;
 /// A replica that is behind by more than this spends its time on new floods. Those that it has proved need none to stay
 /// blocked, and their rules are held for as long as their readings lack anything.
 const STALE_MS: i64 = 250;
-/// A replica that is pressed files several alarms at once, up to about so many sums, since few alone are worth sharing out.
-const FILED_TOGETHER: usize = 32_768;
+/// A replica that is pressed files several alarms at once, up to about so many sums, since they are for the same nodes.
+const FILED_TOGETHER: usize = 330_000;
 
 impl Detector {
     /// `answered` is the number of this replica's watch that the alarm answers, if it does.
@@ -65,7 +65,8 @@ impl Detector {
             arrival.terms = Terms { marked_by, is_stale: self.is_skipping, is_spare, is_doubled };
         }
         self.pieces = pieces;
-        let is_pressed = (self.watchlist.is_scarce || self.is_behind) && !self.is_rationed;
+        let is_pressed = (self.watchlist.is_scarce || self.is_behind || self.pieces.len() >= LARGE_BATCH)
+            && !self.is_rationed;
         if !is_pressed || self.pieces.len() >= FILED_TOGETHER {
             self.file();
         }

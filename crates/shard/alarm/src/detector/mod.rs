@@ -114,6 +114,7 @@ pub struct Detector {
     read: BTreeSet<IpNet>,
     /// What has yet to be filed.
     pieces: Vec<filing::Arrival>,
+    sorter: filing::Sorter,
     /// Kept from one alarm to the next for its memory.
     warm: Vec<warmth::Warm>,
     spares: Spares,
@@ -157,6 +158,7 @@ impl Detector {
             foldings: VecDeque::new(),
             read: BTreeSet::new(),
             pieces: Vec::new(),
+            sorter: Default::default(),
             warm: Vec::new(),
             spares: Spares::default(),
             postponed: Default::default(),

@@ -7,7 +7,6 @@
 use floodwall_model::{Class, ClassLimit, ClassSet, Crossing, Level, Limit, Row, Time, Volume, chance};
 use floodwall_wire::alarm::Tag;
 use ipnet::IpNet;
-use prefetch_index::prefetch_index;
 
 use super::bucket::{Bucket, Shape};
 use super::choice::Choice;
@@ -174,19 +173,6 @@ impl Track {
     /// The choice of its last flood's classes, while that is open.
     pub(super) fn choosing(&self, test: Test, now: Time) -> Option<&(Choice, Time)> {
         self.choices[test as usize].as_deref().filter(|(_, at)| now.ms_since(*at) <= OPEN_MS)
-    }
-
-    /// Starts to fetch what [`Self::add`] will touch.
-    #[inline]
-    pub(super) fn prefetch(&self) {
-        fn fetch<T>(field: &T) {
-            prefetch_index(std::slice::from_ref(field), 0);
-        }
-        fetch(&self.scale);
-        fetch(&self.loudness);
-        fetch(&self.headroom);
-        fetch(&self.judged_at);
-        fetch(&self.due);
     }
 
     /// Notes a new piece. Returns when the target must be judged, if it must.

@@ -50,7 +50,7 @@ pub(super) struct Node {
 #[derive(Default)]
 pub(super) struct Tree {
     pub(super) nodes: IndexMap<IpNet, Node, RandomState>,
-    /// Their places. A search of `nodes` would fetch a part of the node, which another thread is about to write.
+    /// Their places. This fits the processor's cache, where a search of `nodes` would fetch a part of the node.
     places: HashMap<IpNet, u32>,
     order: BTreeSet<IpNet>,
     /// Those that have been tracked, which in a wide row are few of all.

@@ -20,6 +20,8 @@ use crate::{SECOND, slice_of};
 
 /// All collectors together send a shard about this many a second at most. A storm's targets each get fewer.
 const PER_SECOND: f32 = 400_000.0;
+/// Replicas that are taking excerpts get this part of that, until so long after the last. Proofs come first.
+const BESIDE_EXCERPTS: (f32, i64) = (0.1, 1500);
 /// A description has at most so many of each tag: if it is of a tick, and of the last two seconds or of those before.
 const MOST: [usize; 2] = [32, 96];
 /// A tick describes the past of new targets until it has read so many specimens, and each target counts as some more.
@@ -39,12 +41,16 @@ pub(super) struct Describer {
     /// The first tick and the last.
     ticks: Option<[Time; 2]>,
     pace: Pace,
+    excerpted_at: Time,
     /// The version of a plan, and how many specimens a second this collector may send under it.
     allowance: (u64, f32),
 }
 
 impl Describer {
     pub(super) fn handle_watch(&mut self, watch: &Watch) {
+        if let Some([_, now]) = self.ticks.filter(|_| !watch.excerpts.is_empty()) {
+            self.excerpted_at = now;
+        }
         for target in watch.described().filter(|target| target.prefix_len() > 0) {
             // A new connection has missed what went on the last.
             if self.asked.get(&target).is_none_or(|sent| sent.is_some() && watch.replaces) {
@@ -104,7 +110,8 @@ impl Describer {
             let collectors = plan.with_role(Role::Collector).count().max(1);
             self.allowance = (plan.version, PER_SECOND * f32::from(plan.shards) / collectors as f32);
         }
-        self.pace.review(present, self.allowance.1);
+        let is_storm = (0..BESIDE_EXCERPTS.1).contains(&read_at.ms_since(self.excerpted_at));
+        self.pace.review(present, self.allowance.1 * if is_storm { BESIDE_EXCERPTS.0 } else { 1.0 });
         v4.end_tick(present, has_jumped);
         v6.end_tick(present, has_jumped);
     }
