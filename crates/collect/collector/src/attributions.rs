@@ -24,9 +24,6 @@ const PAGE: (usize, Duration) = (900, Duration::from_millis(100));
 /// Records and datagrams together: about 6 MiB of IPv4, and 10 MiB of IPv6. Above this many a second, they wait
 /// less than `DELAY`.
 const MAX_WAITING: usize = 9 << 15;
-/// A poll gives out so many, or one in so many if that is more. All collectors finish a second together, and a storm's would
-/// hold the replicas up.
-const PER_POLL: (usize, usize) = (1024, 16);
 
 #[derive(Default)]
 pub(crate) struct Attributions {
@@ -39,7 +36,6 @@ pub(crate) struct Attributions {
     exporter: Option<IpAddr>,
     examined_at: Instant,
     tallies: Tallies,
-    finished: VecDeque<(ShardId, Attribution)>,
 }
 
 impl Attributions {
@@ -110,7 +106,7 @@ impl Attributions {
         &mut self,
         now: Instant,
         time: Time,
-        mut send: impl FnMut(ShardId, Attribution),
+        send: impl FnMut(ShardId, Attribution),
     ) {
         if !self.open.runs.is_empty() && now - self.began.0 >= PAGE.1 {
             self.turn_page();
@@ -121,8 +117,6 @@ impl Attributions {
             self.examined_at = now;
             self.examine(now);
         }
-        self.tallies.poll(through, |shard, attribution| self.finished.push_back((shard, attribution)));
-        let count = (self.finished.len() / PER_POLL.1).max(PER_POLL.0).min(self.finished.len());
-        self.finished.drain(..count).for_each(|(shard, attribution)| send(shard, attribution));
+        self.tallies.poll(through, send);
     }
 }

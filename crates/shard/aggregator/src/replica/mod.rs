@@ -20,7 +20,7 @@ use floodwall_archive::{Draft, Late, WindowCounts};
 use floodwall_model::{Epoch, Instant, Lookout, NodeName, Plan, Plans, Role, ShardId, Suspicion, Time};
 use floodwall_sketch::Snapshot;
 use floodwall_wire::alarm::Watch;
-use floodwall_wire::delta::Ack;
+use floodwall_wire::delta::{Ack, Attribution};
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::replica::{Exchange, WindowCopy};
 use rangemap::RangeSet;
@@ -77,6 +77,8 @@ pub struct Replica {
     windows: Windows,
     siblings: Siblings,
     readings: Readings,
+    /// A storm's, which wait for the ticks.
+    attributions: VecDeque<(CollectorId, Vec<Attribution>)>,
     detector: Detector,
     lookouts: Lookouts<Detector>,
     arbiter: Arbiter,
@@ -117,6 +119,7 @@ impl Replica {
             windows: Windows::new(&plans, now),
             siblings: Siblings::new(now.instant),
             readings: Readings::new(now.instant),
+            attributions: VecDeque::new(),
             detector: Detector::new(plans.clone(), now.time),
             lookouts: Lookouts::default(),
             arbiter: Arbiter::default(),

@@ -18,6 +18,12 @@ use crate::windows::Windows;
 
 /// How often the targets that the detector does not judge are looked at for a flood that is back.
 const LOOK_OUT_MS: i64 = 200;
+/// A delta's attributions wait if they are so many, since all collectors send theirs together and would hold up detection.
+const MANY_ATTRIBUTIONS: usize = 2048;
+/// At most so many wait, in about 300 MiB.
+const MOST_ATTRIBUTIONS: usize = 1 << 20;
+/// A tick takes in those of one waiting delta in so many.
+const ATTRIBUTING_TICKS: usize = 8;
 
 impl Replica {
     /// Takes the whole committed rule set.
@@ -66,6 +72,22 @@ impl Replica {
         attributions: Vec<Attribution>,
         now: Now,
     ) {
+        if attributions.len() < MANY_ATTRIBUTIONS {
+            return self.attribute(collector, attributions, now);
+        }
+        self.attributions.push_back((collector, attributions));
+        while self.attributions.iter().map(|(_, all)| all.len()).sum::<usize>() > MOST_ATTRIBUTIONS {
+            self.attribute_waiting(1, now);
+        }
+    }
+
+    fn attribute_waiting(&mut self, deltas: usize, now: Now) {
+        for (collector, attributions) in Vec::from_iter(self.attributions.drain(..deltas)) {
+            self.attribute(collector, attributions, now);
+        }
+    }
+
+    fn attribute(&mut self, collector: CollectorId, attributions: Vec<Attribution>, now: Now) {
         let (readings, sources, _, arbiter) = self.for_reading(now);
         let exporters = attributions.iter().flat_map(|it| &it.exporters).map(|(address, _)| *address);
         let mut parts = BTreeMap::new();
@@ -76,6 +98,9 @@ impl Replica {
     /// Reads the seconds that are due.
     pub(super) fn read(&mut self, now: Now) {
         self.readings.floods.take_in_proofs(&mut self.detector, now.time.epoch());
+        if !self.detector.is_taking_in_storm() {
+            self.attribute_waiting(self.attributions.len().div_ceil(ATTRIBUTING_TICKS), now);
+        }
         if now.time.0 / LOOK_OUT_MS != self.ticked.time.0 / LOOK_OUT_MS && !self.is_behind {
             let crossings = self.readings.floods.returned(&self.detector, now.time.epoch());
             let evidence = (!crossings.is_empty())

@@ -47,7 +47,7 @@ const RIPE_MS: i64 = 600;
 /// An excerpt that ended longer ago than this would be too old to start a rule.
 const USABLE_MS: i64 = FRESH_MS - 3000;
 /// A storm's victims come before the readings of blocked floods for no longer than this.
-const INTAKE_MS: i64 = 4000;
+const INTAKE_MS: i64 = 6000;
 /// A host that has waited this long may not be blocked within three seconds.
 const OVERDUE_MS: i64 = 2000;
 /// A wider target's turn comes this many later for each host that its row has brought, since those may explain it.
