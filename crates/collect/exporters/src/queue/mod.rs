@@ -422,8 +422,7 @@ impl Queue {
     fn goes_on(&self, turn: &Turn, samples: usize) -> bool {
         let since = self.now - turn.began;
         if samples == 0 {
-            let saves_up =
-                self.usual_gap > STEADY || (self.gaps.contains(&0) && turn.samples > 10.0 * MISSED);
+            let saves_up = self.usual_gap > STEADY || (self.gaps.contains(&0) && turn.samples > MISSED);
             let may_hold = turn.samples > 0.0 && saves_up && since <= HOLD + EXACT;
             return may_hold || 4 * since <= self.usual_gap * if self.is_prompt() { 2 } else { 5 };
         }

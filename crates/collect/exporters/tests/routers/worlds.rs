@@ -261,7 +261,21 @@ fn agents_that_long_runs_have_found_keep_the_promises() {
         9_456, 9_804, 10_342, 11_803, 12_157, 14_720, 14_864, 14_883, 16_359, 16_703, 19_274, 20_123, 21_634,
     ];
     for_each_seed(seeds.into_iter(), check_agent);
-    for_each_seed([90_001_675, 90_002_298].into_iter(), check_in_any_trouble);
+    for_each_seed([90_001_675, 90_002_298, 90_010_606].into_iter(), check_in_any_trouble);
+}
+
+/// An even drain is granted less than a starved agent. But one of these keeps a pace that chance had lifted, and the other
+/// holds its samples for a second, as a steady agent may. So their twins' windows are undisturbed too.
+#[test]
+fn the_windows_of_an_even_drain_that_does_not_show_are_its_twins() {
+    for_each_seed([90_004_049, 90_007_256].into_iter(), |dice| {
+        let (kind, trouble) = (dice.pick(&KINDS), dice.pick(&TROUBLES));
+        let (world, trouble) = (World::draw(dice, kind, trouble), Trouble::Starve);
+        let mut trial = Trial { world, trouble, wrongs: Vec::new(), complete_windows: 0, blocked_in: None };
+        trial.play_innocents(dice);
+        assert!(trial.wrongs.iter().all(|(wrong, _)| *wrong != Wrong::TwinBlocked));
+        trial.verdict()
+    });
 }
 
 /// No twin excuses these.
