@@ -5,7 +5,7 @@
 //! The past does not say where its traffic came from, so no copy may stay or come once its rival has been folded.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use floodwall_model::routers::ExportKind;
 use floodwall_wire::alarm::SLICE_MS;
@@ -252,11 +252,15 @@ impl Copies {
         left_out
     }
 
-    /// The recent pieces that count, and reach a slice.
-    pub(super) fn once<'a>(&self, log: &'a Log, from: Slice) -> impl Iterator<Item = &'a Piece> + use<'a> {
+    /// The recent pieces that count, and lie in some slices.
+    pub(super) fn once<'a>(
+        &self,
+        log: &'a Log,
+        slices: Range<Slice>,
+    ) -> impl Iterator<Item = &'a Piece> + use<'a> {
         // A feed's pieces come in runs.
         let (left_out, mut last) = (self.left_out(log), None);
-        log.recent_from(from).filter(move |piece| {
+        log.recent_in(slices).filter(move |piece| {
             left_out.is_empty() || {
                 last.take_if(|(feed, _)| *feed != feed_of(piece));
                 !last.get_or_insert_with(|| (feed_of(piece), left_out.contains(&feed_of(piece)))).1

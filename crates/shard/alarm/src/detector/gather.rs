@@ -22,7 +22,7 @@ impl Detector {
         let Traffic { pieces, past } = &mut traffic;
         self.tree.own(
             (target, row, test),
-            floor,
+            floor..Slice::MAX,
             |piece| pieces.extend((!ruled_out.holds(piece.share.tag)).then_some(piece)),
             |to, share| past.extend((!ruled_out.holds(share.tag)).then_some((to, share))),
         );

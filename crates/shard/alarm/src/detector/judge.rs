@@ -243,7 +243,12 @@ impl Detector {
                 sums.add((), share);
             }
         };
-        self.tree.own(own, from, |piece| add(&mut recent, &piece.share), |_, share| add(&mut past, share));
+        self.tree.own(
+            own,
+            from..Slice::MAX,
+            |piece| add(&mut recent, &piece.share),
+            |_, share| add(&mut past, share),
+        );
         let read = recent.count + past.count;
         (past.into_shares().chain(recent.into_shares()).map(|((), share)| share).collect(), read)
     }
@@ -322,7 +327,7 @@ impl Detector {
                 *packets.entry(range).or_default() += piece.share.within(span).volume().packets;
             }
         };
-        self.tree.own((case.target, case.row, case.test), span.start, add, |_, _| {});
+        self.tree.own((case.target, case.row, case.test), span.start..Slice::MAX, add, |_, _| {});
         let ranges = packets.into_iter().map(|(range, packets)| {
             let was_named =
                 case.track.proved[case.test as usize].as_ref().is_some_and(|it| it.crossing.target == range);
@@ -349,7 +354,7 @@ impl Detector {
         let note = |piece: &Piece| {
             arrived = arrived.max(if piece.share.first() < second.end { piece.arrived() } else { Slice::MIN })
         };
-        self.tree.own((case.target, case.row, case.test), second.start, note, |_, _| {});
+        self.tree.own((case.target, case.row, case.test), second.start..Slice::MAX, note, |_, _| {});
         let earlier = case.track.proved[case.test as usize].as_ref();
         Crossing {
             target: if case.test == Test::Spared { self.busiest_spared(case, second) } else { case.target },

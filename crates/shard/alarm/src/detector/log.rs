@@ -66,13 +66,15 @@ impl Log {
         &self.recent
     }
 
-    /// The recent pieces that reach a slice.
-    pub(super) fn recent_from(&self, from: Slice) -> impl Iterator<Item = &Piece> {
+    /// The recent pieces that lie in some slices, if only in part.
+    pub(super) fn recent_in(&self, slices: Range<Slice>) -> impl Iterator<Item = &Piece> {
         let start = match self.recent.len() {
             ..OUTLINED => 0,
-            _ => self.with_outline(|outline| outline.start(&self.recent, from)),
+            _ => self.with_outline(|outline| outline.start(&self.recent, slices.start)),
         };
-        self.recent.range(start..).filter(move |piece| piece.share.last >= from)
+        self.recent
+            .range(start..)
+            .filter(move |it| it.share.last >= slices.start && it.share.first() < slices.end)
     }
 
     pub(super) fn with_outline<T>(&self, read: impl FnOnce(&mut Outline) -> T) -> T {

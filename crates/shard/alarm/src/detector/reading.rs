@@ -44,10 +44,9 @@ impl Detector {
             return Seen::default();
         };
         let second = self.slices_of(epoch);
-        let range = reach(&second);
         let (mut shares, mut past) = (Vec::new(), Vec::new());
-        let recent = |piece: &Piece| shares.extend((piece.share.first() < range.end).then_some(piece.share));
-        self.tree.own((target, row, Test::Chosen), range.start, recent, |_, share| past.push(*share));
+        let recent = |piece: &Piece| shares.push(piece.share);
+        self.tree.own((target, row, Test::Chosen), reach(&second), recent, |_, share| past.push(*share));
         shares.append(&mut past);
         if shares.is_empty() {
             return Seen::default();
@@ -77,7 +76,13 @@ impl Detector {
         let (case, second) = ((target, row, Test::Chosen), self.slices_of(epoch));
         let part = |aside: Aside, is_matched: bool| {
             let (mut recent, mut past, from) = (Vec::new(), Vec::new(), reach(&second).start);
-            self.tree.all_but(&aside, case, from, |it| recent.push(it.share), |_, it| past.push(*it));
+            self.tree.all_but(
+                &aside,
+                case,
+                from..Slice::MAX,
+                |it| recent.push(it.share),
+                |_, it| past.push(*it),
+            );
             recent
                 .into_iter()
                 .chain(past)
@@ -110,8 +115,8 @@ impl Detector {
         self.tree.all_but(
             &aside,
             (target, row, Test::Chosen),
-            second.start,
-            |it| recent.extend((it.share.first() < second.end).then(|| (self.destination(it), &it.share))),
+            second.clone(),
+            |it| recent.push((self.destination(it), &it.share)),
             |to, share| past.push((to, share)),
         );
         let counted =
@@ -142,7 +147,13 @@ impl Detector {
         let (second, mut recent, mut past) = (self.slices_of(epoch), Vec::new(), Vec::new());
         for row in self.plan.customers.inside(target).filter(|row| row.prefix != target && is_meant(row)) {
             let case = (row.prefix, row, Test::Chosen);
-            self.tree.all_but(&aside, case, second.start, |it| recent.push(&it.share), |_, it| past.push(it));
+            self.tree.all_but(
+                &aside,
+                case,
+                second.clone(),
+                |it| recent.push(&it.share),
+                |_, it| past.push(it),
+            );
         }
         by_class(recent.into_iter().chain(past), &second).into_iter().collect()
     }
@@ -161,12 +172,12 @@ impl Detector {
             foldhash::HashMap::<_, Amount>::default(),
         );
         let recent = |&Piece { ref share, collector, source, .. }: &Piece| {
-            if share.first() < span.end && classes.contains(share.tag.class()) {
+            if classes.contains(share.tag.class()) {
                 *sums.entry((collector, Some(source).filter(|it| *it != Piece::TOTAL))).or_default() +=
                     share.within(&span);
             }
         };
-        self.tree.own((target, row, Test::Chosen), span.start, recent, |_, _| {});
+        self.tree.own((target, row, Test::Chosen), span.clone(), recent, |_, _| {});
         volumes(sums.into_iter().sorted_unstable_by_key(|(key, _)| *key))
     }
 
@@ -179,7 +190,7 @@ impl Detector {
         let (range, mut recent, mut past) = (present - 2 * SECOND..present + 1, Vec::new(), Vec::new());
         self.tree.own(
             (target, row, Test::Chosen),
-            range.start,
+            range.start..Slice::MAX,
             |it| recent.push(&it.share),
             |_, it| past.push(it),
         );
@@ -215,7 +226,7 @@ impl Detector {
         let (mut shares, mut past) = (Vec::new(), Vec::new());
         self.tree.own(
             (target, row, Test::Chosen),
-            oldest,
+            oldest..Slice::MAX,
             |it| shares.push(it.share),
             |_, it| past.push(*it),
         );
@@ -246,7 +257,7 @@ impl Detector {
             let (mut recent, mut past, mut totals) = (Vec::new(), Vec::new(), Vec::new());
             self.tree.own(
                 (target, row, Test::Chosen),
-                second.start,
+                second.start..Slice::MAX,
                 |piece| match piece.source {
                     Piece::TOTAL => totals.push(&piece.share),
                     _ => recent.push((piece.host, &piece.share)),

@@ -274,16 +274,16 @@ impl Tree {
         }
     }
 
-    /// Visits a target's own traffic from `from` on: the pieces that are recent, and the shares of the past with what
-    /// each went to.
+    /// Visits a target's own traffic in some slices: the pieces that are recent, and the shares of the past with what
+    /// each went to. Those shares may lie later too.
     pub(super) fn own<'a>(
         &'a self,
         (target, row, test): (IpNet, &Row, Test),
-        from: Slice,
+        slices: Range<Slice>,
         recent: impl FnMut(&'a Piece),
         past: impl FnMut(IpNet, &'a Share),
     ) {
-        self.all_but(&self.aside(target, test), (target, row, test), from, recent, past);
+        self.all_but(&self.aside(target, test), (target, row, test), slices, recent, past);
     }
 
     /// The same, with the caller's choice of what is set aside.
@@ -291,7 +291,7 @@ impl Tree {
         &'a self,
         aside: &Aside,
         (target, row, test): (IpNet, &Row, Test),
-        from: Slice,
+        slices: Range<Slice>,
         mut recent: impl FnMut(&'a Piece),
         mut past: impl FnMut(IpNet, &'a Share),
     ) {
@@ -311,10 +311,10 @@ impl Tree {
             };
             // A new node has taken its recent pieces from the logs around it.
             if is_inside || !has_node {
-                let pieces = self.copies.once(&node.log, from);
+                let pieces = self.copies.once(&node.log, slices.clone());
                 pieces.filter(|piece| is_own(piece.to(prefix), &piece.share)).for_each(&mut recent);
             }
-            let shares = node.log.past_from(from).filter(|(to, share)| is_own(*to, share));
+            let shares = node.log.past_from(slices.start).filter(|(to, share)| is_own(*to, share));
             shares.for_each(|(to, share)| past(to, share));
         }
     }
@@ -328,7 +328,7 @@ impl Tree {
         narrower(&self.promoted, target).filter_map(move |prefix| {
             let Node { track, log, .. } = &self.nodes[&prefix];
             let (_, at) = track.as_ref()?.choosing(Test::Chosen, now)?;
-            Some((*at, self.copies.once(log, Slice::MIN)))
+            Some((*at, self.copies.once(log, Slice::MIN..Slice::MAX)))
         })
     }
 

@@ -53,7 +53,7 @@ impl Detector {
             self.tree.all_but(
                 &self.aside_in(row, customer, part),
                 (row.prefix, row, Test::Chosen),
-                from,
+                from..Slice::MAX,
                 |piece| traffic.pieces.extend(counts(&piece.share).then_some(piece)),
                 |to, share| traffic.past.extend(counts(share).then_some((to, share))),
             );
