@@ -78,6 +78,7 @@ def clock(_program, folder, machine):
 def up(program, folder, machine, data):
     if not Path(data).exists():
         shutil.copytree(folder / "cluster/hosts" / addresses_in(folder)[int(machine)], data)
+        os.sync()
     os.execv(program, [program, "up", data])
 
 

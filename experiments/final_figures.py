@@ -15,7 +15,7 @@ import tempfile
 from pathlib import Path
 
 NEW = "target/release/floodwall"
-SLOWEST = 7
+SLOWEST = 3
 ROLES = "leader,aggregator,collector,enforcer"
 WHOLE = "--preset carrier --seconds 40"
 FIFTH = "--preset carrier --scale 0.2 --seconds 30"

@@ -97,3 +97,4 @@ Each cell is one run of each. The last column ran under `perf`. No flood was mis
 
 The whole carrier has become slower. It takes 13% more processor time, all in collectors and enforcers, and with the routers that is 27.5 of 32 cores on average. Since half the load blocks as quickly as before,
 the likely cause is the full machine. The runs that did not end were probably still being judged: here the nodes had stopped by 75 s while the benchmark went on alone, and `Truth::tally` and a hash map led the profile.
+[The whole carrier](whole-carrier.md) traces these, and has the cost on separate machines.

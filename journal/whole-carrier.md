@@ -1,7 +1,78 @@
 # The whole carrier, with a machine failing
 
-## The question for separate machines
+## The problem
+
+With matches, [the whole carrier on one machine](fingerprints.md#cost) took 1.55 s at the 99th percentile, where 0.5.0 took 0.9 s. Half of its windows were late. With nodes killed, one run missed 383 floods and four did not end. The goal is 800 ms with a machine failing.
+
+## The benchmark's own faults
+
+**The runs that did not end were being judged.** After a router's stall, a partial window may hold the records of any other in its stretch. So each audit replayed the whole stretch twice, on one thread, and each window has 12 M records. Further windows only raise the upper bounds. The judge now takes the nearest first, and stops once every row keeps its bound, which gives the same verdict. A whole run of 40 s with no complete window now takes 64 s, with its start and its judging.
+
+**The routers could hardly be made cheaper.** They take 7 to 8 cores, and 62% of that is the kernel's sending. Segmentation offload would save most of it, but loopback would hand the collectors whole batches that no router sends, and so flatter them. Writing a record's fields with one append showed no gain in the routers' cores.
+
+**They now keep better time.** Real routers have processors of their own, so from a million records a second the nodes run at a lower priority. On a starved host, the routers' worst delay was 253, 360 and 1,137 ms, where it had been 3.7 s. Those runs had a niceness of 15. With under two cores in all, that left the nodes nearly nothing, so it is 10.
+
+**The 383 missed floods** came back on a host that gave the machine about 24 of its 32 cores. 918d83d2 missed 161 floods there, and every window was partial, the first because a collector was short of processor time. Such a collector skips datagrams, and routers that fall a second behind skip records, so what is left of a flood at twice its limit can be under it. Blocks took up to 26 s, and floods that began late outlasted the run. No node was killed in that run, so the kills were not the cause. On the same host, a build with the first three changes below missed none in one run, and 20 with three kills. Both were seconds late. It is [overload](overload.md), of all roles at once.
+
+## What was mended
+
+A busy machine gives no useful profile, since starved nodes do other work. So a fifth of the carrier ran in the simulator, where nothing is ever behind, under `perf`. [The patch](../experiments/dual-export-simulated.patch) has that load. Each figure is from one run.
+
+| change | its own gain |
+| --- | --- |
+| Writes to 400 edges are at least 24 ms apart, and not 8. Matches change, so there are more writes, and each wakes every edge. | Not measured again. A gap of 30 ms [saved a third](fan-out.md#a-longer-gap) of the edges' and controllers' time, and cost 12 ms at the median. |
+| A packet sample no longer looks up what its interface adds to lengths. | Too small to measure. |
+| A flood does not wait for the answer of a collector whose connection has ended. It had waited for up to 500 ms. | A subnet's flood that met a collector's death took 700 ms in a test, and now at most 600. |
+| Specimens join their 256 groups 4,096 at a time. | Keeping them fell from 5.8% of a collector's time to 2.8%. |
+| A long log has an outline, by which a reading skips older pieces, and copies are weighed once. | With dual export, readings fell from 7.0% of all samples to 4.6%. |
+| A reading passes over later pieces before it looks for their copies. | Not measured apart. |
+
+Prefetching the end of a specimen's group was tried first, and gained nothing. The wait moved to the prefetch, so it is probably for the page table and not for the line.
+
+## Dual export
+
+The guess was that spare copies, or a dead collector's handover, delayed proofs. In simulated time they do not. Among 500 floods, the median and the 99th percentile were 515 and 627 ms with single export, the same with dual export, and 516 and 627 ms with a collector dead for 5 s. No flood took over 70 ms longer.
+
+So what is left is processor time. A blocked carpet is never sent as totals, and its readings hold the detecting thread for 55 to 95 ms at a time. With dual export that was 85 to 160 ms, and with the outline 70 to 120. Sending it as totals would end that, but would hide its hosts.
+
+## Separate machines
 
 On one machine of 32 cores the simulated routers take 8 cores and the nodes 20, so the result depends on how much its host gives. Nor can a machine fail there.
 Is the 99th percentile of time to block at most 800 ms when the nodes have the processors that the manual asks for, and one machine is lost?
 Ten machines answer that: one that watches, three with a controller and four replicas each, and six with ten collectors, their routers and 66 edges each.
+
+`experiments/carrier_on_machines.py` played `--preset carrier` for 60 s on virtual machines of eight AMD EPYC cores, 1 ms apart. They were about half busy. The build was def97bb3 before a rebase, with frame pointers and without link-time optimisation.
+
+At about second 15, the leader's machine fell silent and lost power. It was started again 10 s later, but the counts of messages show that it never came back. Its folder had been copied without a sync, which is the likely cause, and the script now syncs. So from about second 38, when a machine of collectors was cut off for 5 s, two machines were away.
+
+| time to block in ms: median, 99th percentile, longest | seed 101 | 102 | 103 |
+| --- | --- | --- | --- |
+| the 580 or so floods from 1 s before the leader's loss to 20 s after | 549, **680**, 719 | 555, **682**, 1,242 | 553, **671**, 796 |
+| the 200 or so from 1 s before the collectors' cut | 632, 885, 893 | 631, 1,053, 1,110 | 634, 960, 1,096 |
+| all 1,002 | 559, 803, 893 | 566, 807, 1,242 | 564, 775, 1,096 |
+| windows complete in time, and later, of 51 | 47, 4 | 39, 6 | 46, 5 |
+| the routers' worst delay | 65 | 403 | 160 |
+
+No answer was wrong. The goal holds for the loss of the leader's machine, which costs nothing that can be seen. It is missed while a sixth of the collectors are cut off. Their routers have no second collector, so a flood shows at 1.67 times its limit, which takes 600 ms to cross, and at a worth of 100 often longer to prove.
+
+With no fault, the slowest flood was a mimic that was detected after 526 ms and stopped after 1,548, because its first matches left too much. Nearly all others in the tail have a worth of 105 or 157, and an ideal detector needs 600 to 660 ms for them.
+
+## What matches cost
+
+One run of each on those machines, with no fault and the same seed, routers and judge. The difference holds every change between the two.
+
+| figure | b8b039b0 | with matches |
+| --- | --- | --- |
+| time to block, median and 99th percentile | 539 and 680 ms | 546 and 683 ms |
+| windows complete in time | 51 of 51 | 51 of 51 |
+| cores: collectors | 8.86 | 8.87 |
+| replicas | 4.68 | 5.30 |
+| controllers | 1.15 | 1.11 |
+| enforcers | 2.21 | 2.67 |
+| all | 16.9 | 17.9 |
+| resident memory of all nodes, MiB | 20,304 | 23,635 |
+| the largest collector, replica, controller and enforcer | 128, 313, 179, 25 | 153, 384, 120, 31 |
+| routes for 1,002 rules | 1,853 | 2,244 |
+| collateral, apart from mimics | 41.4% | 0.8% |
+
+That is 6% more processor time, 16% more memory and 21% more routes. The memory was not reduced: a collector's specimens alone take up to 12 MiB for each address family.
