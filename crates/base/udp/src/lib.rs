@@ -68,10 +68,7 @@ impl Receiver {
         if address.is_ipv6() {
             socket.set_only_v6(false)?;
         }
-        // The kernel doubles what it is asked for.
-        let half = (capacity_bytes / 2) as c_int;
-        set_option(&socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, half)
-            .or_else(|_| set_option(&socket, libc::SOL_SOCKET, libc::SO_RCVBUF, half))?;
+        set_capacity(&socket, capacity_bytes)?;
         set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMP, 1)?;
         set_option(&socket, libc::SOL_SOCKET, libc::SO_RXQ_OVFL, 1)?;
         set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, 1)?;
@@ -93,6 +90,11 @@ impl Receiver {
             controls: [Control::default(); BATCH],
             messages: Vec::with_capacity(BATCH),
         }
+    }
+
+    /// Asks for another size of queue. What waits there stays, and whatever arrives while that is too much is dropped.
+    pub fn set_capacity(&self, capacity_bytes: u32) -> io::Result<()> {
+        set_capacity(&self.socket, capacity_bytes)
     }
 
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
@@ -206,6 +208,13 @@ fn socket_address(raw: &libc::sockaddr_in6) -> SocketAddr {
         _ => IpAddr::from(raw.sin6_addr.s6_addr).to_canonical(),
     };
     SocketAddr::new(address, u16::from_be(raw.sin6_port))
+}
+
+fn set_capacity(socket: &Socket, capacity_bytes: u32) -> io::Result<()> {
+    // The kernel doubles what it is asked for.
+    let half = (capacity_bytes / 2) as c_int;
+    set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, half)
+        .or_else(|_| set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUF, half))
 }
 
 fn set_option(socket: &Socket, level: c_int, name: c_int, value: c_int) -> io::Result<()> {

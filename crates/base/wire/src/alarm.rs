@@ -23,12 +23,12 @@ pub const TOTAL_SLICES: i64 = 20;
 pub struct Alarm {
     /// Rises by one with each alarm for the shard, from a random start.
     pub sequence: u32,
-    /// Every datagram that arrived before this is in this alarm or an earlier one.
+    /// Every datagram that arrived before this is in this alarm or an earlier one, but for what those lack.
     pub read_at: Time,
     /// For so many seconds before that, the collector has forgotten no record that a backfill could ask for.
     pub kept_seconds: u8,
-    /// For the first shard only: how many records have come since the last alarm whose time the collector no longer keeps.
-    pub too_late: u32,
+    #[serde(with = "unless_default")]
+    pub lacks: Lacks,
     /// The longest that any record of this tick took from its last packet to the collector, in whole seconds.
     pub late_seconds: u8,
     /// The [`Watch`]es that have been carried out since the last alarm, by replica and number.
@@ -50,6 +50,35 @@ pub struct Alarm {
     pub clues: Vec<Clues>,
 }
 
+/// Some of a shard's replicas, by their places in it.
+pub type Places = [bool; 3];
+
+/// What a collector has had to leave out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lacks {
+    /// For the first shard only: how many records have come since the last alarm whose time the collector no longer keeps.
+    pub too_late: u32,
+    /// It has skipped what arrived in so long before `read_at`, for lack of processor time.
+    pub unread_ms: u16,
+    /// The replica has asked for nothing of these siblings' rows.
+    pub places: Places,
+}
+
+/// An alarm that lacks nothing spends one byte on saying so.
+mod unless_default {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::Lacks;
+
+    pub(super) fn serialize<S: Serializer>(lacks: &Lacks, serializer: S) -> Result<S::Ok, S::Error> {
+        Some(lacks).filter(|lacks| **lacks != Lacks::default()).serialize(serializer)
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Lacks, D::Error> {
+        Option::deserialize(deserializer).map(Option::unwrap_or_default)
+    }
+}
+
 impl Alarm {
     /// The number of a replica's watch that it answers.
     pub fn answer_to(&self, replica: &NodeName) -> Option<u32> {
@@ -58,14 +87,6 @@ impl Alarm {
 
     pub fn sign_count(&self) -> usize {
         [&self.signs, &self.spare_signs].iter().map(|signs| signs.0.len() + signs.1.len()).sum()
-    }
-
-    /// Leaves out three quarters of the signs, for replicas that have no time for them. A whole quarter second shows a flood of
-    /// twice the limit, and a watch then brings all of its sums.
-    pub fn thin(&mut self) {
-        for signs in [&mut self.signs, &mut self.spare_signs] {
-            **signs = (signs.0.only(|it| it.quarter % 4 == 0), signs.1.only(|it| it.quarter % 4 == 0));
-        }
     }
 
     pub fn sum_count(&self) -> usize {

@@ -113,4 +113,6 @@ pub struct Ack {
     pub keep_for: Duration,
     /// The replica gets too little processor time, so fewer and larger alarms would help it.
     pub is_rationed: bool,
+    /// For that reason it leaves these siblings' rows to them, and its alarms need have nothing of those.
+    pub leaves: crate::alarm::Places,
 }

@@ -31,6 +31,8 @@ pub struct Beat {
     pub remembers_from: Epoch,
     /// The collectors that the sender does not hear.
     pub silent: Vec<NodeName>,
+    /// It has too little processor time, so those may only be waiting in its inbox.
+    pub is_rationed: bool,
     /// Every window that it holds, with a standing for those that have stopped changing.
     pub windows: Vec<(Epoch, Option<CopyStanding>)>,
     /// Those that are complete.

@@ -224,17 +224,22 @@ impl Collector {
         self.intake.handle_empty(asked, drops);
     }
 
-    /// Ends a round of reading. A collector that cannot keep up stops counting, and then skips datagrams.
-    pub(crate) fn handle_read(&mut self, now: Moment, is_empty: bool) {
-        let skip = self.shortage.handle_read(now, self.intake.read_through, is_empty);
+    /// Ends a round of reading. A collector that cannot keep up stops counting, and then skips datagrams, for which it closes and
+    /// opens its socket through `set_open`.
+    pub(crate) fn handle_read(&mut self, now: Moment, is_empty: bool, set_open: impl FnOnce(bool)) {
+        let was_open = self.shortage.is_open();
+        let hole = self.shortage.handle_read(now, self.intake.read_through, is_empty);
+        if self.shortage.is_open() != was_open {
+            set_open(!was_open);
+        }
         if !self.shortage.is_on() {
             self.uncounted = Range::default();
             return;
         }
-        if let Some(until) = skip {
+        if let Some(hole) = hole {
+            self.forwarder.handle_unread(hole.end - hole.start);
+            self.intake.skip(hole);
             self.handle_tick();
-            self.forwarder.handle_break();
-            self.intake.skip(until);
         }
         let through = self.intake.read_through;
         if self.uncounted.is_empty() {

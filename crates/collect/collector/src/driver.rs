@@ -7,7 +7,7 @@ use floodwall_exporters::Refusal;
 use floodwall_model::{Instant, NodeName, Plan, Role};
 use floodwall_node::{Clock, Env, Frame, Input, Uplink};
 use floodwall_wire::Message;
-use floodwall_wire::alarm::SLICE_MS;
+use floodwall_wire::alarm::{Places, SLICE_MS};
 use floodwall_wire::delta::Delta;
 use rand::Rng;
 
@@ -91,8 +91,8 @@ struct Driver<S> {
     next_report: Instant,
     /// When to tell the collector of rules that have changed.
     targets_due: Option<Instant>,
-    /// Whether each replica in reach has said that it is.
-    rationed: BTreeMap<NodeName, bool>,
+    /// Whether each replica in reach has said that it is, and whose rows it leaves.
+    rationed: BTreeMap<NodeName, (bool, Places)>,
 }
 
 impl<S: Socket> Driver<S> {
@@ -102,7 +102,7 @@ impl<S: Socket> Driver<S> {
         loop {
             emptied = self.read(&clock, !emptied);
             let now = moment(&clock);
-            self.collector.handle_read(now, emptied);
+            self.collector.handle_read(now, emptied, |is_open| self.socket.set_open(is_open));
             self.metrics.handle_shortage(self.collector.is_short_of_time(), self.collector.take_skipped());
             // What is still in the queue at a tick waits for the next one, so the tick waits for the queue.
             let patience = if emptied { Duration::ZERO } else { self.period() / 2 };
@@ -119,7 +119,9 @@ impl<S: Socket> Driver<S> {
     /// Much of an alarm's cost is the same however little it holds. So ticks are long while this node is short of time, or most
     /// replicas are.
     fn period(&self) -> Duration {
-        let are_most_rationed = are_most(self.rationed.values());
+        let are_most_rationed =
+            2 * self.rationed.values().filter(|(is, left)| *is || left.contains(&true)).count()
+                > self.rationed.len();
         if are_most_rationed || self.collector.is_short_of_time() { LONGEST_TICK } else { self.between_ticks }
     }
 
@@ -144,7 +146,7 @@ impl<S: Socket> Driver<S> {
                     Input::Up(peer) => self.outbox.handle_up(&peer.name),
                     Input::Message(peer, Message::Ack(ack)) => {
                         self.outbox.handle_ack(&peer.name, &ack, clock.instant());
-                        self.rationed.insert(peer.name.clone(), ack.is_rationed);
+                        self.rationed.insert(peer.name.clone(), (ack.is_rationed, ack.leaves));
                         self.collector.handle_shared(&peer.name, &ack.shared);
                     }
                     Input::Plans(plans) => {
@@ -237,13 +239,15 @@ impl<S: Socket> Driver<S> {
     }
 
     fn send_alarms(&mut self) {
-        while let Some((shard, mut alarm)) = self.collector.poll_alarm() {
-            let rationed =
-                self.outbox.replicas(shard).iter().filter_map(|replica| self.rationed.get(replica));
-            if are_most(rationed) {
-                alarm.thin();
+        while let Some((shard, alarm)) = self.collector.poll_alarm() {
+            let (net, replicas) = (&self.uplink.env.net, self.outbox.replicas(shard));
+            let left_by =
+                |replica: &NodeName| Some(self.rationed.get(replica)?.1).filter(|it| it.contains(&true));
+            for (replica, left) in replicas.iter().filter_map(|it| Some((it, left_by(it)?))) {
+                let rows = &self.uplink.plans().at(alarm.read_at.epoch()).customers;
+                net.send(replica, &Message::Alarm(floodwall_alarm::without_rows(alarm.clone(), left, rows)));
             }
-            self.uplink.env.net.broadcast(self.outbox.replicas(shard), &Message::Alarm(alarm));
+            net.broadcast(replicas.iter().filter(|it| left_by(it).is_none()), &Message::Alarm(alarm));
         }
         for (shard, lookout, alarm) in self.collector.lookouts().take_alarms() {
             self.uplink
@@ -268,10 +272,6 @@ impl<S: Socket> Driver<S> {
             self.outbox.keep(id, frame, read_at, now);
         }
     }
-}
-
-fn are_most<'a>(votes: impl Iterator<Item = &'a bool>) -> bool {
-    votes.map(|vote| if *vote { 1 } else { -1 }).sum::<i32>() > 0
 }
 
 /// Hands datagrams over for up to `longest`. Returns whether the socket is empty.

@@ -187,10 +187,10 @@ impl Intake {
             .handle_datagram(source, payload, arrived, &mut |flows: &Flows| self.sink.add(flows, arrived))
     }
 
-    /// Gives up all that arrived before `until`.
-    pub(crate) fn skip(&mut self, until: Instant) {
-        self.exporters.handle_overload(self.read_through..until);
-        (self.read_through, self.skips_until) = (until, until);
+    /// Gives up all that has yet to be read of a hole.
+    pub(crate) fn skip(&mut self, hole: Range<Instant>) {
+        (self.read_through, self.skips_until) = (self.read_through.max(hole.end), hole.end);
+        self.exporters.handle_overload(hole);
     }
 
     /// The socket has been read to its end. Before that reading began, at some point in `asked`, it said that

@@ -32,6 +32,9 @@ pub trait Socket: Send {
     /// Hands over a batch of waiting datagrams, oldest first. Returns whether more may be waiting.
     fn read(&mut self, each: impl FnMut(Received)) -> bool;
 
+    /// Says whether arriving datagrams are wanted. Those that are not may be dropped, which saves reading them.
+    fn set_open(&mut self, _is_open: bool) {}
+
     /// Completes when the queue should be read so that it does not overflow. The collector reads it at each
     /// tick anyway, so this may never complete.
     fn filling(&mut self) -> impl Future<Output = ()> + Send;

@@ -37,6 +37,8 @@ const RATIONED: (f64, Duration) = (0.35, Duration::from_millis(200));
 /// A UDP socket that takes every flow format.
 pub struct UdpSocket {
     receiver: Receiver,
+    /// That of the queue while it is open.
+    capacity_bytes: u32,
     clock: Clock,
     arrivals: Arrivals,
     ahead: Option<Ahead>,
@@ -73,6 +75,7 @@ impl UdpSocket {
         let (quota, nap) = ((0, now), longest_nap);
         Ok(Self {
             receiver,
+            capacity_bytes,
             clock,
             arrivals,
             ahead: None,
@@ -111,7 +114,7 @@ impl UdpSocket {
 impl Socket for UdpSocket {
     fn queue(&mut self) -> Queue {
         let queue = self.receiver.queue().expect("this call worked when the socket was bound");
-        let (now, quarter) = (self.clock.instant(), queue.capacity_bytes / 4);
+        let (now, quarter) = (self.clock.instant(), self.capacity_bytes / 4);
         let filled_in = now - std::mem::replace(&mut self.looked_at, now);
         let was_idle = std::mem::replace(&mut self.idle, queue.used_bytes == 0);
         // The first datagram after a silence says nothing of how many follow.
@@ -121,7 +124,7 @@ impl Socket for UdpSocket {
 
         self.measure_ration(now);
         // A small queue needs the thread's room even so.
-        let is_wanted = !self.is_rationed || queue.capacity_bytes < WANTED_QUEUE_BYTES / 2;
+        let is_wanted = !self.is_rationed || self.capacity_bytes < WANTED_QUEUE_BYTES / 2;
         if queue.used_bytes > quarter && self.ahead.is_none() && is_wanted {
             let started =
                 Ahead::start(&self.receiver, if self.is_rationed { self.longest_nap } else { READER_NAP });
@@ -132,7 +135,7 @@ impl Socket for UdpSocket {
             self.quota = (LIGHT.0, now + LIGHT.1);
         }
         Queue {
-            capacity_bytes: queue.capacity_bytes,
+            capacity_bytes: self.capacity_bytes,
             drops: queue.drops,
             is_heavy: self.ahead.is_some() && self.has_spare_cores && !self.is_rationed,
         }
@@ -163,6 +166,11 @@ impl Socket for UdpSocket {
         self.arrivals.refresh();
         self.receiver.datagrams().for_each(|datagram| hand_over(&self.arrivals, datagram));
         more
+    }
+
+    fn set_open(&mut self, is_open: bool) {
+        let bytes = if is_open { self.capacity_bytes } else { 0 };
+        self.receiver.set_capacity(bytes).expect("this call worked when the socket was bound");
     }
 
     async fn filling(&mut self) {

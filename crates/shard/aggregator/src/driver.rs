@@ -21,12 +21,12 @@ use crate::{Metrics, Now, Output, Replica};
 
 /// How often detection runs when nothing arrives. Deltas that come every 25 ms leave no need to wake for it.
 const DETECT: Duration = Duration::from_millis(30);
-/// The same while alarms wait and it gets little of a core. To judge a target after each of them would leave no time for the next.
-const DETECT_RATIONED: Duration = Duration::from_millis(200);
+/// With little of a core, the inbox and detection take turns of up to this long. To judge after each alarm would leave no time for the next.
+const RATIONED_TURN: Duration = Duration::from_millis(200);
 /// How often the slower work is done.
 const TICK: Duration = Duration::from_millis(100);
-/// A replica that has had no moment to spare for this long is behind.
-const BEHIND: Duration = Duration::from_millis(500);
+/// A replica that has had no moment to spare for this long is behind. One that has lately been rationed most likely still is, and needs less.
+const BEHIND: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(250)];
 /// The longest that detection waits while the inbox is drained, as when a collector resends its spool. Within these bounds it is
 /// twice what the last round's other work took, or a storm's old floods would keep the alarms of a new one waiting.
 const DRAIN: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(150)];
@@ -171,11 +171,14 @@ impl Driver {
 
     async fn run(&mut self) {
         let (mut next_tick, mut wait) = (self.now().instant, Duration::ZERO);
-        let (mut idle_at, mut detected_at, mut worked) = (next_tick, next_tick, Duration::ZERO);
+        let (mut idle_at, mut has_more, mut worked) = (next_tick, false, Duration::ZERO);
         loop {
-            let busy_for = self.now().instant - idle_at;
-            let is_probing = busy_for >= TICK;
-            self.replica.set_behind(busy_for >= BEHIND);
+            let now = self.now();
+            let (busy_for, is_wary) = (now.instant - idle_at, self.turns.was_lately_rationed(now.instant));
+            let is_probing = busy_for >= TICK && !(is_wary && has_more);
+            // If the connections get too little time as well, alarms wait in the sockets and the inbox is empty.
+            let is_held_up = self.turns.is_kept_waiting(now.instant) && self.replica.is_late(now);
+            self.replica.set_behind(is_held_up || busy_for >= BEHIND[usize::from(is_wary)]);
             tokio::select! {
                 biased;
                 input = self.uplink.next() => self.handle(input),
@@ -183,16 +186,21 @@ impl Driver {
                 () = tokio::task::yield_now(), if is_probing => idle_at = self.now().instant,
                 () = tokio::time::sleep(wait) => {}
             }
-            let is_drained = self.drain((2 * worked).clamp(DRAIN[0], DRAIN[1]));
-            let drained_at = self.now().instant;
-            let is_rationed = self.turns.is_rationed(self.now().instant);
+            let woke_at = self.now().instant;
+            let is_rationed = self.turns.is_rationed(woke_at);
             self.replica.set_rationed(is_rationed);
-            let mut due = None;
-            if is_drained || !is_rationed || self.now().instant - detected_at >= DETECT_RATIONED {
-                due = self.replica.detect(self.now());
-                detected_at = self.now().instant;
-            }
-            self.flush();
+            let is_drained =
+                self.drain(if is_rationed { RATIONED_TURN } else { (2 * worked).clamp(DRAIN[0], DRAIN[1]) });
+            let drained_at = self.now().instant;
+            let due = loop {
+                let now = self.now();
+                let due = self.replica.detect(now);
+                self.flush();
+                has_more = due.is_some_and(|due| due <= now.time);
+                if !(is_wary && has_more) || now.instant - drained_at >= RATIONED_TURN {
+                    break due;
+                }
+            };
             let now = self.now();
             wait = due.map_or(DETECT, |due| {
                 (now.instant_of(due) - now.instant).clamp(Duration::from_millis(1), DETECT)
@@ -204,6 +212,7 @@ impl Driver {
                 next_tick = now.instant + TICK;
             }
             worked = self.now().instant - drained_at;
+            self.turns.handle_busy(drained_at - woke_at + worked);
             // The archive shares this thread, and in a simulation so do the connections.
             if !is_drained {
                 tokio::task::yield_now().await;

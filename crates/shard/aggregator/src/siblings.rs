@@ -40,6 +40,9 @@ struct Sibling {
     started: Epoch,
     remembers_from: Epoch,
     silent: Vec<NodeName>,
+    is_rationed: bool,
+    /// Its connection has ended since.
+    is_down: bool,
     windows: BTreeMap<Epoch, Option<CopyStanding>>,
     replicated: RangeSet<Epoch>,
     editions: BTreeMap<Epoch, [Edition; 2]>,
@@ -112,6 +115,14 @@ impl Siblings {
             .filter(move |(_, sibling)| now - sibling.heard_at < SILENCE)
     }
 
+    /// Whether a sibling runs, if perhaps slowly, and is not known to have lost any collector but these.
+    pub(crate) fn hears_all_but(&self, name: &NodeName, silent: &[NodeName], now: Instant) -> bool {
+        self.members.get(name).and_then(Option::as_ref).is_some_and(|sibling| {
+            let hears = sibling.is_rationed || sibling.silent.iter().all(|it| silent.contains(it));
+            hears && !sibling.is_down && now - sibling.heard_at < SLOWEST_BEAT
+        })
+    }
+
     pub(crate) fn count_live(&self, now: Instant) -> usize {
         self.live(now).count()
     }
@@ -176,13 +187,15 @@ impl Siblings {
             self.never_complete.extend(beat.never_complete);
             self.never_complete.remove(Epoch::MIN..windows.horizon());
         }
-        let Beat { caught_up, started, remembers_from, silent, replicated, editions, .. } = beat;
+        let Beat { caught_up, started, remembers_from, silent, is_rationed, replicated, editions, .. } = beat;
         let sibling = Sibling {
             heard_at: now.instant,
             caught_up,
             started,
             remembers_from,
             silent,
+            is_rationed,
+            is_down: false,
             windows: held,
             replicated,
             editions,
@@ -222,6 +235,7 @@ impl Siblings {
 
     pub(crate) fn handle_down(&mut self, name: &NodeName) {
         self.fetching.retain(|_, (source, _)| source != name);
+        self.members.get_mut(name).into_iter().flatten().for_each(|sibling| sibling.is_down = true);
     }
 
     pub(crate) fn was_asked(&self, from: &NodeName, epoch: Epoch) -> bool {

@@ -332,7 +332,7 @@ impl Streams {
                         credit_bytes,
                         wanted,
                         keep_for,
-                        is_rationed: false,
+                        ..Ack::default()
                     },
                 )
             })

@@ -16,6 +16,7 @@
 mod combiner;
 mod crew;
 mod detector;
+mod division;
 mod forwarder;
 mod lookouts;
 mod ruling;
@@ -26,6 +27,7 @@ use std::net::IpAddr;
 
 pub use crew::{TARGETS, spread, tend_helpers};
 pub use detector::{CollectorId, Detector, Feed, Relation, Relations, Seen, Shapes};
+pub use division::without_rows;
 use floodwall_model::{Time, subnet_of};
 use floodwall_wire::alarm::SLICE_MS;
 pub use forwarder::Forwarder;

@@ -128,6 +128,11 @@ impl Follower {
         Self { next_refinement: None, rising: None, may_leak: false, allowances: Vec::new(), ..self }
     }
 
+    /// Chooses nothing afresh before some time. Returns whether such a choice is planned.
+    pub fn put_off_refinement(&mut self, until: Time) -> bool {
+        self.next_refinement.as_mut().map(|(at, _)| *at = until.max(*at)).is_some()
+    }
+
     /// Whether more has passed than usual, so that a review cannot wait.
     pub fn may_leak(&self) -> bool {
         self.may_leak

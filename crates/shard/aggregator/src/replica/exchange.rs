@@ -117,10 +117,15 @@ impl Replica {
         }
         let done = self.minutes_done(now);
         let acks = self.streams.take_acks(self.arbiter.shared(), credit_bytes, replays, &done, now);
-        let is_rationed = self.is_rationed;
-        self.outputs.extend(acks.map(|(collector, ack)| Output::Ack(collector, Ack { is_rationed, ..ack })));
+        let (is_rationed, leaves) = (self.is_rationed, self.detector.left_places());
+        self.outputs
+            .extend(acks.map(|(collector, ack)| Output::Ack(collector, Ack { is_rationed, leaves, ..ack })));
         let silent = collectors.iter().filter(|id| self.streams.is_silent(**id, now.instant));
         let silent: Vec<_> = silent.map(|id| self.streams.name(*id).clone()).collect();
+        let mut replicas = self.plans.newest().replicas(self.shard);
+        self.detector.set_siblings(std::array::from_fn(move |_| replicas.next()).map(|replica| {
+            replica.is_some_and(|it| self.siblings.hears_all_but(&it.name, &silent, now.instant))
+        }));
         self.metrics.silent_collectors.set(silent.len() as i64);
         self.metrics.siblings.set(self.siblings.count_live(now.instant) as i64);
         self.metrics.windows_held.set(self.windows.ledgers.len() as i64);
@@ -139,6 +144,7 @@ impl Replica {
             started: self.witnessed_from(),
             remembers_from: self.remembers_from(),
             silent,
+            is_rationed,
             windows: windows.collect(),
             complete: those(|window| window.status == Status::Complete),
             replicated: those(|window| window.backing >= Backing::Replicated),

@@ -7,7 +7,9 @@ use floodwall_model::Time;
 use floodwall_wire::alarm::Alarm;
 
 use super::CollectorId;
+use super::holes::Holes;
 use super::repeat::FRESH_MS;
+use super::series::Slice;
 
 /// A replica that gives old alarms up keeps those of this long, whose floods can still be blocked in time.
 const KEPT_MS: i64 = 3000;
@@ -28,6 +30,7 @@ pub(super) struct AlarmStream {
     pub(super) kept_from: Time,
     /// The times of reading before its alarms began, or of their last break or hole.
     pub(super) gap: Range<Time>,
+    pub(super) holes: Holes,
     /// The times of reading whose alarms never came.
     breaks: VecDeque<Range<Time>>,
     /// The same for the alarms that were taken in only in part.
@@ -81,11 +84,11 @@ impl Collectors {
         if has_break {
             note_break(&mut stream.breaks, stream.read_at..alarm.read_at, now);
         }
-        if has_break || alarm.read_at.ms_since(stream.read_at) > HOLE_MS {
+        if has_break || alarm.read_at.ms_since(stream.read_at) > HOLE_MS + i64::from(alarm.lacks.unread_ms) {
             stream.gap = stream.read_at..alarm.read_at.min(now);
             self.whole_from = self.whole_from.max(stream.gap.end);
         }
-        if is_skipped {
+        if is_skipped || alarm.lacks.unread_ms > 0 {
             note_break(&mut stream.skipped, stream.read_at..alarm.read_at, now);
         }
         (stream.read_at, stream.heard_at) = (alarm.read_at, now);
@@ -126,6 +129,17 @@ impl Collectors {
     pub(super) fn have_most_answered(&self, number: u32, now: Time) -> bool {
         let present = self.streams.iter().filter(|stream| stream.is_present(now));
         2 * present.clone().filter(|stream| stream.answered >= number).count() >= present.count()
+    }
+
+    /// Takes the slices up to its own that the alarm which was handled last has left unread.
+    pub(super) fn handle_unread(&mut self, id: CollectorId, unread: Range<Slice>) {
+        self.streams[usize::from(id)].holes.handle(unread);
+    }
+
+    /// The latest end of any collector's hole, up to some slice.
+    pub(super) fn hole_end(&self, until: Slice) -> Slice {
+        let ends = self.each().flat_map(|stream| stream.holes.each()).map(|hole| hole.end);
+        ends.filter(|end| *end <= until).max().unwrap_or(Slice::MIN)
     }
 
     /// Whether all that a collector read in some stretch of time has come. `None` if the rest may yet.

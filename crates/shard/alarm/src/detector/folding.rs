@@ -47,8 +47,13 @@ impl Detector {
 
     fn put_back(&mut self, prefix: IpNet, log: Log) {
         let (now, oldest) = (self.now, self.slice(self.now) - HORIZON);
+        let is_left = self.leaves(prefix);
         let node = &mut self.tree.nodes[&prefix];
         node.log = log;
+        // Only the replica that reads a flood can tell that it has gone.
+        if let Some(track) = node.track.as_mut().filter(|_| is_left) {
+            (track.is_quiet, track.loud_at) = (false, now);
+        }
         let is_needed = |track: &Track| {
             now < track.warm_until
                 || track.due.is_some_and(|due| due <= now)

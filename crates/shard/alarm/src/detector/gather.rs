@@ -8,7 +8,7 @@ use super::choice::{self, Flood, Heard, History, SILENT_MS, Sight, Traffic, Unhe
 use super::series::Slice;
 use super::track::Case;
 use super::tree::wider;
-use crate::{LEAST_KEPT, backfill_ms, is_wide};
+use crate::{LEAST_KEPT, SECOND, backfill_ms, is_wide};
 
 /// A collector that has read this much less than another is behind.
 const BEHIND_MS: i64 = 60;
@@ -58,16 +58,27 @@ impl Detector {
             let (has_answered, behind_ms) =
                 (stream.answered >= case.track.asked.0, newest.ms_since(stream.read_at));
             let has_gap = onset < stream.gap.end.plus_ms(DEAF_MS);
-            if case.track.level == Level::Host || (has_answered && behind_ms <= BEHIND_MS && !has_gap) {
+            let is_whole = !has_gap && stream.holes.each().next().is_none();
+            if case.track.level == Level::Host || (has_answered && behind_ms <= BEHIND_MS && is_whole) {
                 continue;
             }
             let until = onset.min(if has_gap { stream.gap.start } else { stream.read_at });
-            let part =
-                self.carriers.part(case.target, id, until, !has_answered || behind_ms > SILENT_MS || has_gap);
+            let part = self.carriers.part(
+                case.target,
+                id,
+                until,
+                !has_answered || behind_ms > SILENT_MS || !is_whole,
+            );
             let from = if has_answered { stream.read_at } else { Time(0) };
             unheard.push(Unheard { part, slices: in_slices(from)..in_slices(newest), is_lost: false });
             let lost = in_slices(stream.gap.start)..in_slices(stream.gap.end.plus_ms(DEAF_MS).min(from));
             unheard.extend(has_gap.then_some(Unheard { part, slices: lost, is_lost: true }));
+            let holes = stream.holes.each().filter(|hole| hole.end > self.slice(onset) - SECOND);
+            unheard.extend(holes.map(|it| Unheard {
+                part,
+                slices: it.start.into()..it.end.into(),
+                is_lost: true,
+            }));
         }
         unheard.retain(|it| it.part > 0.0 && !it.slices.is_empty());
         Sight { heard, unheard }
@@ -102,12 +113,20 @@ impl Detector {
         // What gets past a rule's matches is known only since they were chosen.
         let passing = self.tree.fine.get(&target).filter(|_| !ruled_out.unless_passing.is_empty());
         let since = passing.map_or(track.filled_at, |(_, changed_at)| track.filled_at.max(*changed_at));
+        let left_until = self.left_until(row);
         History {
             arrived_from,
             passed_from,
             floor: floor.max(moved.unwrap_or(Slice::MIN)),
-            resumed: self.collectors.each().map(|stream| self.slice(stream.gap.end)).collect(),
-            whole_from: self.slice(self.collectors.whole_from),
+            resumed: self
+                .collectors
+                .each()
+                .map(|stream| self.slice(stream.gap.end.max(left_until)))
+                .collect(),
+            holes: self.collectors.each().map(|stream| stream.holes.clone()).collect(),
+            whole_from: self
+                .slice(self.collectors.whole_from.max(left_until))
+                .max(self.collectors.hole_end(Slice::MAX)),
             recalled: track.recalled.1.clone(),
             totalled: (totalled.as_matched() | ruled_out.unless_passing, self.slice(since)),
         }

@@ -13,8 +13,8 @@ use super::track::Track;
 use super::{Detector, WORK_PER_POLL};
 use crate::{TARGETS, spread};
 
-/// A batch has this many hosts at most.
-const BATCH: usize = 768;
+/// A batch has this many hosts at most: usually, and in haste, when a poll has only one.
+const BATCH: [usize; 2] = [768, 8];
 /// A wider target takes the place of this many.
 const WIDE: usize = 4;
 /// A poll has so many times the work while a storm's victims wait to be judged.
@@ -52,10 +52,9 @@ impl Detector {
     /// Judges what is due, up to one poll's work.
     pub(super) fn judge_due(&mut self) -> Vec<Crossing> {
         let (mut found, mut work) = (Vec::new(), 0);
-        while work
-            < WORK_PER_POLL
-                * if self.is_taking_in_storm() && self.agenda.unjudged() > 0 { IN_STORM } else { 1 }
-        {
+        let polls = if self.is_taking_in_storm() && self.agenda.unjudged() > 0 { IN_STORM } else { 1 };
+        let most = if self.is_in_haste() { 1 } else { polls * WORK_PER_POLL };
+        while work < most {
             let mut batch = self.next_batch();
             if batch.is_empty() {
                 break;
@@ -73,7 +72,7 @@ impl Detector {
 
     fn next_batch(&mut self) -> Vec<IpNet> {
         let (mut batch, mut size) = (Vec::new(), 0);
-        while size < BATCH
+        while size < BATCH[usize::from(self.is_in_haste())]
             && let Some(target) = self.agenda.pop(&mut self.tree, self.now).or_else(|| self.next_repeat())
         {
             size += weight(target);

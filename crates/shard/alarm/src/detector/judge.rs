@@ -13,7 +13,7 @@ use super::choice::{Choice, Decision, Ground, Rest, choose};
 use super::hearing::Hearing;
 use super::log::HORIZON;
 use super::matches::Unfitted;
-use super::proof::{Proof, Verdict, prove};
+use super::proof::{Proof, Verdict, prove_with};
 use super::repeat::without_heavy;
 use super::series::{Age, Amount, Condensed, Piece, Share, Slice, extent, units};
 use super::track::{Case, RuledOut, Test, WARM_LOAD, WARM_MS};
@@ -65,12 +65,19 @@ impl Detector {
     pub(super) fn judge(&self, hearing: &mut Hearing) {
         let (target, now) = (hearing.target, self.now);
         let Some(row) = self.plan.customers.row_around(target) else { return };
+        if self.leaves(target) && hearing.track.proved.iter().all(Option::is_none) {
+            return hearing.track.waits_since = Default::default();
+        }
+        if self.ration.is_on && now < hearing.track.not_before {
+            return hearing.again_by(hearing.track.not_before);
+        }
         let (unjudged_from, is_quiet) = (hearing.track.unjudged_from, hearing.track.is_quiet);
         let present = self.slice(now);
         // Only a second that holds recent traffic can be a new crossing, however long a past there is.
         let recent_from = (unjudged_from < present - HORIZON).then(|| self.tree.recent_from(target));
         let unjudged_from = recent_from.map_or(unjudged_from, |first| first.unwrap_or(present));
-        let from = (unjudged_from.min(present - USUAL_REACH) - SECOND).max(present - HORIZON);
+        let from =
+            (unjudged_from.min(self.slice(self.heard_until()) - USUAL_REACH) - SECOND).max(present - HORIZON);
         let (mut all, mut trigger) = (Verdict { shortfall: f64::MAX, ..Verdict::default() }, Test::Chosen);
         for test in Test::ALL {
             let applies = match test {
@@ -110,6 +117,7 @@ impl Detector {
 
         let pause_ms = ((hearing.work / SHARES_PER_MS) as i64).clamp(PAUSE_MS[0], PAUSE_MS[1]);
         let pause_ms = if self.is_behind { PAUSES_BEHIND * pause_ms } else { pause_ms };
+        let pause_ms = pause_ms.max(self.rest_ms(&hearing.track, hearing.work));
         let (is_warm, track) = (all.highest >= WARM_LOAD && hearing.work < DEAR, &mut hearing.track);
         if is_warm || !ignored.is_empty() {
             track.warm_until = track.warm_until.max(now.plus_ms(WARM_MS));
@@ -209,7 +217,10 @@ impl Detector {
         hearing.found.push(crossing.clone());
         self.keep_proof(hearing, test, crossing);
         let from = from.max(self.floor(target, row, test));
-        Finding { verdict: prove(&finding.shares, from, &test.limits(row, target), classes), ..finding }
+        Finding {
+            verdict: prove_with(self.effort(), &finding.shares, from, &test.limits(row, target), classes),
+            ..finding
+        }
     }
 
     /// Whether a wide target's sums have come from all the collectors that can be waited for.
@@ -225,7 +236,13 @@ impl Detector {
     fn returned(&self, case: Case<'_>, from: Slice) -> Result<Crossing, f64> {
         let (shares, _) = self.shares(Case { ruled_out: RuledOut::default(), ..case }, from);
         let Case { target, row, .. } = case;
-        let verdict = prove(&shares, from.max(case.floor), &case.test.limits(row, target), ClassSet::NONE);
+        let verdict = prove_with(
+            self.effort(),
+            &shares,
+            from.max(case.floor),
+            &case.test.limits(row, target),
+            ClassSet::NONE,
+        );
         let matched = case.track.matched;
         match (verdict.proof, verdict.crossing) {
             (Some(proof), _) => Ok(self.crossing(case, &shares, &proof, matched, matched)),
@@ -263,7 +280,7 @@ impl Detector {
         let from = if is_short { case.floor } else { from.max(case.floor) };
         let limits = case.test.limits(case.row, case.target);
         let try_on = |(shares, read): (Vec<Share>, usize), from: Slice| Finding {
-            verdict: prove(&shares, from, &limits, matched),
+            verdict: prove_with(self.effort(), &shares, from, &limits, matched),
             work: read + extent(&shares, from).len() + LOOK,
             shares,
         };
@@ -298,7 +315,8 @@ impl Detector {
         let from = case.floor.max(self.slice(self.now) - USUAL_REACH - SECOND);
         if case.track.level == Level::Host {
             let (shares, read) = self.shares(case, from);
-            let verdict = prove(&shares, from, &case.test.limits(case.row, case.target), matched);
+            let verdict =
+                prove_with(self.effort(), &shares, from, &case.test.limits(case.row, case.target), matched);
             if verdict.proof.is_some() {
                 return Finding { verdict, work: read + LOOK, shares };
             }

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use floodwall_fingerprint::{Answer, Follower, Scope, Timeline, is_held};
+use floodwall_model::chance::INNOCENT_LOAD;
 use floodwall_model::{
     Action, Blend, ClassLimit, ClassSet, Crossing, Filter, Fingerprint, Portion, Selector, Time, Volume,
 };
@@ -36,6 +37,8 @@ const REVIEW: usize = 1000;
 const PUT_OFF_PER_MS: usize = 5;
 /// A choice is made on this much of the end of a flood.
 const LONGEST_SPAN: Slice = 4 * SECOND;
+/// A hole cuts that to no less than this.
+const SHORTEST_SPAN: Slice = SECOND / 5;
 /// The least time between two reviews of a target, and the wait when there is no time for one.
 const PAUSE_MS: [i64; 2] = [50, 400];
 /// The first wait before a fingerprint is sent again. It doubles so many times.
@@ -52,6 +55,15 @@ pub(super) struct Unfitted {
     pub(super) is_leak: bool,
     /// The classes that exact sums have just shown to carry a flood.
     pub(super) proved: ClassSet,
+}
+
+/// What a follower has seen of its flood. Collectors soon stop describing what a rule hits, and the flood may change unseen.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Sighting {
+    Current,
+    /// A choice has been put off, so it needs a new description.
+    Outdated,
+    Asked,
 }
 
 /// The fingerprint of one flood.
@@ -73,6 +85,7 @@ pub(super) struct Fitting {
     first: (Range<Slice>, Time),
     has_more_usual: bool,
     not_before: Time,
+    sighting: Sighting,
     /// When it is planned to be reviewed.
     due: Option<Time>,
 }
@@ -90,9 +103,16 @@ impl Fitting {
             given_back,
             has_more_usual,
             not_before: first.1,
+            sighting: Sighting::Current,
             first,
             due,
         }
+    }
+
+    /// The selectors of which any replacement must hit all. With some of the specimens shed, that is every one.
+    fn indispensable(&self, has_whole_present: bool) -> Vec<Selector> {
+        let own = self.fingerprint.selectors.iter().filter(|_| !has_whole_present);
+        own.chain(&self.foreign).copied().collect()
     }
 
     pub(super) fn usual(&self) -> Option<&[Portion]> {
@@ -399,7 +419,7 @@ impl Detector {
         let mut own = self.described.get_mut(&target).and_then(|it| it.fitting.take());
         own.iter_mut().for_each(|it| it.given_back = it.given_back.without(proved));
         let classes = self.flood_classes(target, own.as_deref());
-        let foreign = own.as_ref().map(|it| it.foreign.clone()).unwrap_or_default();
+        let foreign = own.as_ref().map(|it| it.indispensable(self.has_whole_present())).unwrap_or_default();
         let scope = Scope { classes, limits: &limits, foreign: &foreign };
         let mut fitting =
             own.unwrap_or_else(|| Fitting::new(unchosen(), classes, (span.clone(), now)).into());
@@ -428,7 +448,7 @@ impl Detector {
         has_time: bool,
     ) -> Answer {
         let (now, view) = (self.now, self.own_specimens(target));
-        let judged = span.start.max(span.end - LONGEST_SPAN)..span.end;
+        let judged = self.last_stretch(span.start.max(span.end - LONGEST_SPAN)..span.end);
         let traffic = view.iter().flat_map(|it| it.during(&judged)).collect_vec();
         let timeline = Timeline {
             traffic: &view.as_ref().map(|it| it.timed()).unwrap_or_default(),
@@ -436,7 +456,8 @@ impl Detector {
         };
         let wants_usual = std::mem::take(&mut fitting.has_more_usual) || fitting.follower.is_none();
         let onset = fitting.first.0.start;
-        let usual = wants_usual.then(|| view.as_ref().and_then(|it| it.before_flood(onset, scope.limits)));
+        let usual = wants_usual
+            .then(|| view.as_ref().and_then(|it| it.before_flood(onset, scope.limits, &self.collectors)));
         let work = PER_SPECIMEN * (100 + traffic.len() + usual.iter().flatten().map(Vec::len).sum::<usize>());
         let peaks = || view.as_ref().map_or([1.0; _], |it| it.peaks(onset));
         let follower = fitting.follower.get_or_insert_with(|| Follower::new(peaks(), now));
@@ -454,6 +475,26 @@ impl Detector {
         answer
     }
 
+    /// The end of a span that the collectors have read with no hole, over which its rates are right.
+    fn last_stretch(&self, span: Range<Slice>) -> Range<Slice> {
+        let read = self.collectors.each().map(|stream| self.slice(stream.read_at) + 1).max();
+        let read = read.filter(|read| *read > span.start && !self.has_whole_present());
+        let end = span.end.min(read.unwrap_or(span.end));
+        span.start.max(self.collectors.hole_end(end - SHORTEST_SPAN))..end
+    }
+
+    /// The last seconds, if a flood is still in the export. `None` if the edges may be hiding it.
+    fn present_span(&self, target: IpNet, scope: Scope<'_>) -> Option<Range<Slice>> {
+        let (view, present) = (self.own_specimens(target)?, self.slice(self.now));
+        let is_over = |limit: &ClassLimit| {
+            let own = view.arriving(SECOND).filter(|(_, it)| limit.classes.contains(it.class));
+            let own =
+                own.map(|(_, it)| Volume { packets: it.amounts[0] as u64, bytes: it.amounts[1] as u64 });
+            limit.limit.load(own.sum()) >= INNOCENT_LOAD
+        };
+        scope.limits.iter().any(is_over).then_some(present - 2 * SECOND..present)
+    }
+
     /// Looks at a flood's matches. Returns a crossing if they have changed, or if a change has not been taken up.
     fn review(&mut self, target: IpNet, fitting: &mut Fitting) -> Option<Crossing> {
         let (now, classes, limits) =
@@ -465,21 +506,33 @@ impl Detector {
             (fitting.repeat, fitting.follower) = (None, fitting.follower.take().map(Follower::idle));
             return None;
         };
-        let (foreign, before) = (fitting.foreign.clone(), fitting.fingerprint.clone());
+        let (is_whole, later) = (self.has_whole_present(), now.plus_ms(PAUSE_MS[1]));
+        if !is_whole && fitting.follower.as_mut().is_some_and(|it| it.put_off_refinement(later)) {
+            fitting.sighting = Sighting::Outdated;
+        } else if is_whole && fitting.sighting == Sighting::Outdated {
+            self.ask_for_description(target);
+            fitting.sighting = Sighting::Asked;
+        }
+        let is_asked = fitting.sighting == Sighting::Asked;
+        let (foreign, before) = (fitting.indispensable(is_whole && !is_asked), fitting.fingerprint.clone());
         let scope = Scope { classes, limits: &limits, foreign: &foreign };
         let is_ruled = self.tree.fine.contains_key(&target);
         let may_leak =
             fitting.follower.as_ref().map_or(before.selectors != scope.coarse(), Follower::may_leak);
         let is_due = fitting.follower.as_ref().map_or(is_ruled, |it| it.due().is_some_and(|due| due <= now));
         let waits = !self.reviews.has_time_to_spare()
-            || (fitting.follower.is_none() && self.awaits_description(target));
+            || ((fitting.follower.is_none() || is_asked) && self.awaits_description(target));
         if is_due && !may_leak && waits {
             let wait_ms = PAUSE_MS[1].max((self.reviews.coming.len() / PUT_OFF_PER_MS) as i64);
             self.reviews.plan_by(target, fitting, now.plus_ms(wait_ms));
             fitting.not_before = now.plus_ms(PAUSE_MS[1]);
-        } else if is_due && fitting.follower.is_none() {
-            let span = fitting.first.0.clone();
-            self.follow_proof((target, fitting), (scope, &[]), &span, false);
+        } else if is_due && (fitting.follower.is_none() || (is_asked && !may_leak)) {
+            let first = fitting.follower.is_none().then(|| fitting.first.0.clone());
+            let is_old = is_asked || fitting.first.0.end < self.slice(now) - SECOND;
+            if let Some(span) = is_old.then(|| self.present_span(target, scope)).flatten().or(first) {
+                self.follow_proof((target, fitting), (scope, &[]), &span, false);
+            }
+            fitting.sighting = Sighting::Current;
             fitting.follower.iter_mut().for_each(|it| it.handle_change(scope, &before.selectors, now));
         } else if is_due {
             let (view, has_time) = (self.own_specimens(target), self.reviews.has_time());
@@ -487,7 +540,7 @@ impl Detector {
                 (view.iter().flat_map(|it| it.timed()).collect_vec(), fitting.follower.as_mut()?);
             if std::mem::take(&mut fitting.has_more_usual) {
                 follower.set_usual(
-                    view.and_then(|it| it.before_flood(fitting.first.0.start, &limits)),
+                    view.and_then(|it| it.before_flood(fitting.first.0.start, &limits, &self.collectors)),
                     scope,
                     before.collateral_share(),
                 );

@@ -26,7 +26,10 @@ impl Detector {
     pub fn handle_alarm(&mut self, collector: CollectorId, alarm: &Alarm, answered: Option<u32>) {
         let plan = self.plan.clone();
         self.is_skipping = self.is_behind && self.now.ms_since(alarm.read_at) > STALE_MS;
-        self.collectors.handle(collector, alarm, answered, self.is_skipping, self.now);
+        let is_divided = self.leave_rows(alarm.lacks.places);
+        self.collectors.handle(collector, alarm, answered, self.is_skipping || is_divided, self.now);
+        let unread_from = alarm.read_at.plus_ms(-i64::from(alarm.lacks.unread_ms));
+        self.collectors.handle_unread(collector, self.slice(unread_from)..self.slice(alarm.read_at));
         self.watchlist.handle_lateness(alarm.late_seconds, self.now);
         if self.is_skipping && self.collectors.gives_up(collector, self.now) {
             return;
@@ -58,7 +61,8 @@ impl Detector {
                     .for_each(drop);
             }
         }
-        pieces.extend(alarm.totals.iter().filter_map(|total| self.total((collector, read), total)));
+        let totals = alarm.totals.iter().filter(|total| !self.leaves(total.target));
+        pieces.extend(totals.filter_map(|total| self.total((collector, read), total)));
         let marked_by = alarm.looks.as_ref().map_or(0, |looks| looks.rules_version);
         for arrival in &mut pieces[earlier..] {
             let is_spare = alarm.spare.contains(&arrival.piece.source);
@@ -66,7 +70,7 @@ impl Detector {
         }
         self.pieces = pieces;
         let is_pressed = (self.watchlist.is_scarce || self.is_behind || self.pieces.len() >= LARGE_BATCH)
-            && !self.is_rationed;
+            && !self.ration.is_on;
         if !is_pressed || self.pieces.len() >= FILED_TOGETHER {
             self.file();
         }
@@ -131,7 +135,11 @@ impl Detector {
         let (present, rate, source, delay) =
             (self.slice(self.now), f64::from(run.rate), run.source, run.delay);
         let slack = run.slack.map(|slices| slices.min(HORIZON as u16));
+        let (is_in_haste, mut last_row) = (self.is_in_haste(), None);
         for Sum { host, tag, age, lag, length, packets, bytes } in sums.iter().copied() {
+            if is_in_haste && self.passes_over(host.into(), tag, &mut last_row) {
+                continue;
+            }
             // A collector that has missed a plan may count a trusted source, or scale by a rate that has been corrected.
             let is_outdated = run.sieve.is_outdated_by(self.sieves.at(self.time(read - Slice::from(age))));
             let tag = if is_outdated { tag.doubted() } else { tag };

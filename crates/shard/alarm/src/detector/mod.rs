@@ -15,6 +15,7 @@ mod folding;
 mod gather;
 mod glimpse;
 mod hearing;
+mod holes;
 mod judge;
 mod log;
 mod matches;
@@ -23,6 +24,7 @@ mod outline;
 mod plans;
 mod postponed;
 mod proof;
+mod ration;
 mod reading;
 mod recall;
 mod repeat;
@@ -120,7 +122,7 @@ pub struct Detector {
     spares: Spares,
     postponed: postponed::Postponed,
     is_behind: bool,
-    is_rationed: bool,
+    ration: ration::Ration,
     /// Since it was last behind, it mutes blocked floods until then.
     mutes_until: Option<Time>,
     /// The alarm in hand is stale, so the floods that are proved already are not logged.
@@ -163,7 +165,7 @@ impl Detector {
             spares: Spares::default(),
             postponed: Default::default(),
             is_behind: false,
-            is_rationed: false,
+            ration: Default::default(),
             mutes_until: None,
             is_skipping: false,
             aged_at: now,
@@ -192,11 +194,6 @@ impl Detector {
     pub fn set_behind(&mut self, is_behind: bool) {
         self.is_behind = is_behind;
         self.review_muting();
-    }
-
-    /// Says whether it is behind with only a small part of a core.
-    pub fn set_rationed(&mut self, is_rationed: bool) {
-        (self.is_rationed, self.watchlist.is_rationed) = (is_rationed, is_rationed);
     }
 
     pub fn handle_time(&mut self, now: Time) {

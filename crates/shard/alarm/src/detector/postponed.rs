@@ -14,7 +14,7 @@ use floodwall_wire::alarm::{Alarm, Signs};
 use super::repeat::FRESH_MS;
 use super::{CollectorId, Detector};
 
-/// That is for alarms that have waited this long. For rationed replicas, the collectors thin the signs instead.
+/// That is for alarms that have waited this long.
 const STALE_MS: i64 = 700;
 const PART_MS: i64 = 400;
 /// By the replica's place.
@@ -61,7 +61,7 @@ impl Detector {
             return held.young.push_back((now, collector, alarm.signs.clone()));
         }
         let into_part = (alarm.read_at.0 - PART_FROM_MS[self.watchlist.place.min(2)]).rem_euclid(1000);
-        if !held.is_pressed || self.is_rationed || into_part < PART_MS {
+        if !held.is_pressed || alarm.lacks.places.contains(&true) || into_part < PART_MS {
             return self.add_signs(collector, &alarm.signs);
         }
         held.signs += alarm.signs.0.len() + alarm.signs.1.len();
@@ -83,7 +83,6 @@ impl Detector {
         }
         let until = self.postponed.signs.saturating_sub(SIGNS_PER_POLL);
         while !self.postponed.is_pressed
-            && !self.is_rationed
             && self.postponed.signs >= until
             && let Some((collector, signs)) = self.postponed.pop()
         {

@@ -67,6 +67,29 @@ impl Verdict {
 
 /// Judges the evidence from `from` on that a rule for `matched` would leave.
 pub(super) fn prove(shares: &[Share], from: Slice, limits: &[ClassLimit], matched: ClassSet) -> Verdict {
+    prove_with(Effort::FULL, shares, from, limits, matched)
+}
+
+/// One in how many of the spans' ends and of the lighter pools are tested against chance. Fewer tests prove nothing that all would not.
+#[derive(Clone, Copy)]
+pub(super) struct Effort {
+    ends: usize,
+    pools: usize,
+}
+
+impl Effort {
+    pub(super) const FULL: Self = Self { ends: 1, pools: 1 };
+    /// A flood that only just beats chance may need a little longer.
+    pub(super) const HASTY: Self = Self { ends: 10, pools: 4 };
+}
+
+pub(super) fn prove_with(
+    effort: Effort,
+    shares: &[Share],
+    from: Slice,
+    limits: &[ClassLimit],
+    matched: ClassSet,
+) -> Verdict {
     let (range, mut verdict) = (extent(shares, from), Verdict { shortfall: f64::MAX, ..Verdict::default() });
     if range.is_empty() {
         return Verdict::default();
@@ -74,7 +97,7 @@ pub(super) fn prove(shares: &[Share], from: Slice, limits: &[ClassLimit], matche
     let mut best = 0.0;
     for limit in limits {
         let left = shares.iter().filter(|share| is_left(share, limit, matched));
-        let trial = Trial::new(range.clone(), left.collect(), limit);
+        let trial = Trial { effort, ..Trial::new(range.clone(), left.collect(), limit) };
         let highest = trial.likely().ends().map(|end| trial.load(end)).fold(0.0, f64::max);
         verdict.is_unsure |= highest > OVER && trial.likely.is_some();
         let newest = if highest > OVER { trial.strongest(range.end) } else { trial.all.strongest(range.end) };
@@ -88,14 +111,15 @@ pub(super) fn prove(shares: &[Share], from: Slice, limits: &[ClassLimit], matche
         let Some(mut end) = busiest(&ends[..ends.len().min(SECOND as usize)]) else { continue };
         let (latest, earlier) = ends.split_at(ends.len().min(TESTED_ENDS));
         let is_plain = newest.0 >= chance::THRESHOLD && ends[0] == range.end;
-        let tested = latest.iter().copied().chain(trial.closings_after(ends[0]));
+        let tested = latest.iter().copied().chain(trial.closings_after(ends[0])).step_by(effort.ends);
         let tested = tested.take_while(|_| !is_plain).map(|end| trial.strongest(end));
         let (mut evidence, mut flood) = tested.fold(newest, stronger);
         if evidence < chance::THRESHOLD {
             // A slow router's burst may lie seconds behind a prompt one's chance crossings.
             let busiest = trial.busiest(earlier).collect_vec();
             let closings = busiest.iter().max().into_iter().flat_map(|end| trial.closings_after(*end));
-            let tested = busiest.iter().copied().chain(closings).map(|end| trial.strongest(end));
+            let tested =
+                busiest.iter().copied().chain(closings).step_by(effort.ends).map(|end| trial.strongest(end));
             if let Some(found) = tested.reduce(stronger).filter(|found| found.0 >= chance::THRESHOLD) {
                 end = busiest.into_iter().filter(|end| *end <= found.1.end).max().unwrap_or(end);
                 (evidence, flood) = found;
@@ -196,6 +220,7 @@ struct Trial<'a> {
     /// Before this, some of it is known only by the tenth of a second.
     coarse_until: Slice,
     lighter: OnceCell<Vec<Pool>>,
+    effort: Effort,
 }
 
 impl<'a> Trial<'a> {
@@ -204,7 +229,15 @@ impl<'a> Trial<'a> {
         let past = shares.iter().filter(|share| share.age == Age::Past && share.slack == 0);
         let coarse_until = past.map(|share| share.last + 1).max().unwrap_or(Slice::MIN);
         let likely = (all.series.slack() > 0).then(|| Series::new(range, shares.iter().copied()));
-        Self { shares, all, likely, surely_over: OnceCell::new(), coarse_until, lighter: OnceCell::new() }
+        Self {
+            shares,
+            all,
+            likely,
+            surely_over: OnceCell::new(),
+            coarse_until,
+            lighter: OnceCell::new(),
+            effort: Effort::FULL,
+        }
     }
 
     fn likely(&self) -> &Series {
@@ -278,7 +311,7 @@ impl<'a> Trial<'a> {
                 let shares = self.shares.iter().copied().filter(|share| share.grade <= *grade);
                 Pool::new(self.likely().range.clone(), shares, self.all.units)
             };
-            grades.iter().rev().skip(1).map(up_to).collect()
+            grades.iter().rev().step_by(self.effort.pools).skip(1).map(up_to).collect()
         });
         lighter.iter().map(|pool| pool.strongest(end)).fold(self.all.strongest(end), stronger)
     }
@@ -308,7 +341,8 @@ impl<'a> Trial<'a> {
             return Vec::new();
         };
         let past_end = past.iter().map(|share| share.last + 1 + SECOND).fold(range.start, Slice::max);
-        let past = Trial::new(range.start..past_end.min(range.end), past, limit);
+        let past =
+            Trial { effort: self.effort, ..Trial::new(range.start..past_end.min(range.end), past, limit) };
         let floods = past.runs(first - SECOND).into_iter().filter(|run| past.is_flood(run));
         let floods = floods.map(|run| run[0] - SECOND..=run[run.len() - 1] + SECOND).collect_vec();
         let recent = Series::new(first..range.end, recent.into_iter());

@@ -70,7 +70,12 @@ impl Detector {
         else {
             return;
         };
-        let (matched, finding) = (case.track.matched(test), self.look_again(case));
+        // A rationed replica's rule is most likely waiting in its inbox.
+        let is_spared = self.ration.is_on
+            && !proved.is_overtaken
+            && now.ms_since(proved.crossing.arrived_at) < FRESH_MS / 2;
+        let matched = case.track.matched(test);
+        let finding = if is_spared { Default::default() } else { self.look_again(case) };
         let renewed = finding.verdict.proof.as_ref().map(|proof| {
             let classes = self.lasting_classes(case, proved, &finding.shares, proof);
             self.crossing(case, &finding.shares, proof, matched, classes)

@@ -1,5 +1,7 @@
 //! Keeps a summary of each watched target, and of any other that somebody asks about.
 
+use std::collections::BTreeSet;
+
 use floodwall_model::{Portion, Time};
 use floodwall_wire::alarm::Description;
 use floodwall_wire::dual::Source;
@@ -17,6 +19,8 @@ use crate::SECOND;
 const LINGER_MS: i64 = 5000;
 /// A question about a target has it described anew if that was last done this long ago.
 const STALE_MS: i64 = 1500;
+/// All collectors have stopped leaving rows out once no alarm has lacked any for this long.
+const UNDIVIDED_MS: i64 = 300;
 /// The present traffic is that of so many slices.
 pub(super) const PRESENT: Slice = 3 * SECOND;
 
@@ -72,6 +76,13 @@ impl Detector {
         self.watchlist.is_plain(target) || self.described.get(&target).is_some_and(is_unanswered)
     }
 
+    /// Whether the specimens of the last seconds can be taken for all of their traffic. Otherwise no match may be given up on them.
+    pub(super) fn has_whole_present(&self) -> bool {
+        !self.is_in_haste()
+            && self.undivided_ms() >= UNDIVIDED_MS
+            && self.collectors.hole_end(Slice::MAX) < self.slice(self.now) - PRESENT
+    }
+
     /// Lets go of the summaries that nothing needs, and of the matches of floods that are over.
     pub(super) fn tidy_shapes(&mut self) {
         let present = self.slice(self.now);
@@ -83,6 +94,15 @@ impl Detector {
                 .take_if(|_| track.as_ref().is_none_or(|it| it.covered(Test::Chosen).is_empty()));
             track.is_some() || self.now.ms_since(described.described_at.max(described.asked.1)) < LINGER_MS
         });
+        if self.undivided_ms() < LINGER_MS && self.has_whole_present() {
+            let has_gap = |(target, it): &(&IpNet, &Described)| {
+                let row =
+                    self.plan.customers.row_around(**target).filter(|_| !self.watchlist.is_plain(**target));
+                row.is_some_and(|row| it.described_at.max(it.asked.1) <= self.left_until(row))
+            };
+            let left = self.described.iter().filter(has_gap).map(|(target, _)| *target);
+            BTreeSet::from_iter(left).into_iter().for_each(|target| self.ask_for_description(target));
+        }
     }
 
     /// The specimens of a target's own traffic that no operator's match surely hits. Until the collectors have described a
@@ -90,8 +110,8 @@ impl Detector {
     pub(super) fn own_specimens(&self, target: IpNet) -> Option<View<'_>> {
         let row = self.plan.customers.row_around(target)?;
         let mut described = [target].into_iter().chain(super::tree::wider(target, row.prefix));
-        let summary =
-            described.find_map(|it| Some(&self.described.get(&it)?.summary).filter(|it| it.is_known()))?;
+        let is_whole = |it: &&Described| it.summary.is_known() && it.described_at > self.left_until(row);
+        let summary = &described.find_map(|it| self.described.get(&it).filter(is_whole))?.summary;
         let (aside, ruling) = (self.tree.aside(target, Test::Chosen), self.tree.fine.get(&target));
         let (is_aside, manual) =
             (aside.within(target), Vec::from_iter(ruling.into_iter().flat_map(|it| it.0.manual())));
@@ -124,7 +144,7 @@ impl Detector {
         let view = summary.view(present, |it| !self.is_copy(it));
         let usual = match fitting {
             Some(fitting) => fitting.usual().map(<[_]>::to_vec),
-            None => view.before(present - PRESENT / 3),
+            None => view.before(present - PRESENT / 3, &self.collectors),
         };
         Some(Shapes {
             now: view.arriving(PRESENT).map(|(it, rate)| (rate, it.collector, it.source)).collect(),

@@ -10,6 +10,7 @@ use floodwall_wire::dual::Source;
 use itertools::Itertools;
 
 use super::CollectorId;
+use super::collectors::Collectors;
 use super::proof::seconds;
 use super::series::{Slice, second_of};
 use crate::SECOND;
@@ -231,7 +232,12 @@ impl View<'_> {
     }
 
     /// As [`Self::before`], for a flood that may have begun while this replica heard nothing.
-    pub(super) fn before_flood(&self, onset: Slice, limits: &[ClassLimit]) -> Option<Vec<Portion>> {
+    pub(super) fn before_flood(
+        &self,
+        onset: Slice,
+        limits: &[ClassLimit],
+        collectors: &Collectors,
+    ) -> Option<Vec<Portion>> {
         let mut loads = [0.0; (KEPT / SECOND) as usize];
         for it in &self.specimens {
             let (age, [packets, bytes]) =
@@ -245,13 +251,13 @@ impl View<'_> {
         }
         let earlier = loads.iter().rposition(|load| *load >= FLOODED).filter(|nth| *nth > 0);
         earlier
-            .and_then(|nth| self.before(onset - (nth as Slice + 1) * SECOND))
-            .or_else(|| self.before(onset))
+            .and_then(|nth| self.before(onset - (nth as Slice + 1) * SECOND, collectors))
+            .or_else(|| self.before(onset, collectors))
     }
 
     /// The traffic before a flood, in amounts a second, if enough of it is known. It goes by arrival, so that flow caches and
     /// late routers count in full. A collector whose past is not known is taken to have carried as much of it as of the flood.
-    pub(super) fn before(&self, onset: Slice) -> Option<Vec<Portion>> {
+    pub(super) fn before(&self, onset: Slice, collectors: &Collectors) -> Option<Vec<Portion>> {
         // A flood arrives with the first record whose flow is not older than it.
         let is_since = |it: &&&Specimen| {
             let last = it.arrived - Slice::from(it.lag);
@@ -267,13 +273,16 @@ impl View<'_> {
                 (*first, *count) = (it.arrived.min(*first), *count + f32::from(it.length == 0));
             }
         }
-        let window = |(from, (first, count)): (&Option<Slice>, (Slice, f32))| {
+        let each = self.known_from.iter().zip(firsts).zip(collectors.each());
+        let windows = each.map(|((from, (first, count)), stream)| {
             let from = (*from)?.max(oldest);
             let evidence = (count - 1.0) * ((end - from) as f32 / (end - first).max(1) as f32).ln();
             let was_deaf = onset - from < STARTED.0 && first > from && evidence >= STARTED.1;
-            Some(if was_deaf { first } else { from }..end).filter(|it| it.end - it.start >= SHORTEST_PAST)
-        };
-        let windows = self.known_from.iter().zip(firsts).map(window).collect_vec();
+            let start = if was_deaf { first } else { from };
+            let read = end - start - stream.holes.within(start..end);
+            (read >= SHORTEST_PAST).then_some((start..end, read))
+        });
+        let windows = windows.collect_vec();
         let window_of = |it: &Specimen| windows.get(usize::from(it.collector))?.as_ref();
         let [mut known, mut all] = [1e-3; 2];
         for it in self.specimens.iter().filter(|it| it.arrived >= onset) {
@@ -283,8 +292,8 @@ impl View<'_> {
             );
         }
         let usual = self.specimens.iter().filter_map(|it| {
-            let window = window_of(it).filter(|window| window.contains(&it.arrived))?;
-            Some(it.portion.times(all / known / seconds(window.end - window.start) as f32))
+            let (_, read) = window_of(it).filter(|(window, _)| window.contains(&it.arrived))?;
+            Some(it.portion.times(all / known / seconds(*read) as f32))
         });
         (windows.iter().any(Option::is_some) && known >= LEAST_KNOWN * all).then(|| usual.collect())
     }

@@ -16,7 +16,7 @@ use super::tree::Node;
 use crate::{SECOND, is_wide};
 
 /// With more unanswered proofs than this, a proved flood goes as totals until its proof is stale, and is then proved anew.
-/// So does one whose watch is plain, or began with an excerpt.
+/// So does one whose watch is plain or began with an excerpt, or whose replica is rationed.
 const STORM: usize = 2000;
 /// A flood with this many recent sums goes as totals at once, even if they are to be refused.
 const HEAVY: usize = 5000;
@@ -46,7 +46,7 @@ impl Detector {
             is_heavy || self.mutes_until.is_some() || self.spares.allow_totals(have_begun, self.now);
         let may = has_totals && is_allowed && (target == target.addr().into() || holds_no_other());
         let track = self.tree.track(target).filter(|track| may && !track.is_quiet);
-        let is_storm = self.repeats.len() > STORM || self.watchlist.is_plain(target);
+        let is_storm = self.repeats.len() > STORM || self.watchlist.is_plain(target) || self.ration.is_on;
         let classes = |track: &mut Track| {
             if is_storm || track.excerpt.is_some() { track.covered(Test::Chosen) } else { track.matched }
         };
@@ -56,7 +56,7 @@ impl Detector {
             self.resume(target, classes);
         }
         if let Some(node) = self.tree.nodes.get_mut(&target) {
-            if is_heavy {
+            if is_heavy || (self.ration.is_on && !is_plain(target)) {
                 self.watchlist.hurry(target);
             }
             let (asked, until) = &mut node.totalled;
@@ -71,7 +71,9 @@ impl Detector {
     /// Whether a host's new rule is taken to answer a flood that a sibling has proved. Collectors send totals only once every
     /// replica asks, so one that is behind must not wait for a proof of its own.
     pub(super) fn takes_rule_on_trust(&self, target: IpNet) -> bool {
-        (self.is_behind || self.watchlist.is_scarce) && target.prefix_len() == target.max_prefix_len()
+        self.leaves(target)
+            || ((self.is_behind || self.watchlist.is_scarce)
+                && target.prefix_len() == target.max_prefix_len())
     }
 
     pub(super) fn review_muting(&mut self) {

@@ -109,7 +109,7 @@ pub(super) struct Track {
     /// No piece that has yet to be judged starts before this.
     pub(super) unjudged_from: Slice,
     judged_at: Time,
-    not_before: Time,
+    pub(super) not_before: Time,
     /// When it is on the agenda for.
     pub(super) due: Option<Time>,
 }

@@ -113,7 +113,7 @@ impl Watchlist {
     }
 
     pub(super) fn has_room_to_describe(&self, more: usize) -> bool {
-        !self.is_scarce && !self.is_rationed && self.wanted.len() - self.plain.len() + more <= MOST_DESCRIBED
+        !self.is_scarce && self.wanted.len() - self.plain.len() + more <= MOST_DESCRIBED
     }
 
     pub(super) fn is_plain(&self, prefix: IpNet) -> bool {

@@ -86,6 +86,7 @@ pub struct Forwarder {
     longest_lag: i64,
     late_seconds: BTreeMap<NodeName, u8>,
     filtered_at: Instant,
+    unread_ms: u16,
     seed: u64,
 }
 
@@ -115,6 +116,7 @@ impl Forwarder {
             too_late: 0,
             longest_lag: 0,
             late_seconds: BTreeMap::new(),
+            unread_ms: 0,
             seed,
         }
     }
@@ -146,9 +148,9 @@ impl Forwarder {
         self.spares.handle(replica, Some(sources));
     }
 
-    /// Some of what has arrived since the last tick is in no alarm. To the replicas it is as if one had been lost.
-    pub fn handle_break(&mut self) {
-        self.streams.iter_mut().for_each(|(sequence, _)| *sequence = sequence.wrapping_add(1));
+    /// What arrived in so long before the end of this tick has been skipped.
+    pub fn handle_unread(&mut self, length: Duration) {
+        self.unread_ms = length.as_millis().try_into().unwrap_or(u16::MAX);
     }
 
     /// The connection to a replica has ended.
@@ -270,6 +272,7 @@ impl Forwarder {
         self.streams.resize(self.streams.len().max(alarms.len()), (self.seed as u32, Instant(i64::MIN)));
         // Clues wait for a shard's next alarm, which must name the spares of their time.
         let (spare, spares_change) = self.spares.end_tick();
+        let unread_ms = std::mem::take(&mut self.unread_ms);
         for ((shard, mut alarm), (sequence, sent_at)) in (0..).zip(alarms).zip(&mut self.streams) {
             if !self.asked.is_empty() {
                 let replicas = self.plans.newest().replicas(shard);
@@ -285,14 +288,14 @@ impl Forwarder {
                 && alarm.looks.is_none()
                 && late_seconds == 0
                 && alarm.answered.is_empty();
-            if !is_empty || ((spares_change || now - *sent_at >= HEARTBEAT) && shard < shards) {
+            alarm.lacks.unread_ms = unread_ms;
+            if !is_empty
+                || ((spares_change || unread_ms > 0 || now - *sent_at >= HEARTBEAT) && shard < shards)
+            {
                 (*sequence, *sent_at) = (sequence.wrapping_add(1), now);
-                let too_late = if shard == 0 { std::mem::take(&mut self.too_late) } else { 0 };
+                alarm.lacks.too_late = if shard == 0 { std::mem::take(&mut self.too_late) } else { 0 };
                 alarm.spare.clone_from(&spare);
-                send(
-                    shard,
-                    Alarm { sequence: *sequence, read_at, kept_seconds, too_late, late_seconds, ..alarm },
-                );
+                send(shard, Alarm { sequence: *sequence, read_at, kept_seconds, late_seconds, ..alarm });
             }
         }
 

@@ -199,11 +199,10 @@ fn a_busy_collector_adds_up_a_burst_whose_halves_arrive_five_million_records_apa
 fn each_of_three_rationed_replicas_proves_a_flood_of_two_seconds_from_a_part_of_the_signs() {
     for (onset, place) in (1000..2000).step_by(50).flat_map(|onset| [0, 1, 2].map(|place| (onset, place))) {
         let mut shard = shard().seeded(onset as u64);
-        shard.stale_ms = 400;
+        shard.stale_ms = 720;
         shard.detector.set_place(0, place);
         shard.detector.set_behind(true);
         shard.detector.set_rationed(true);
-        shard.thins = true;
         shard.send(&victim(), Udp, 200, onset..onset + 2000);
         assert!(shard.play().first().is_some_and(|it| delay(it, onset) < 2500), "{place} from {onset}");
     }

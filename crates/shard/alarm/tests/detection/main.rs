@@ -22,6 +22,7 @@ mod reloads;
 mod rig;
 mod routers;
 mod services;
+mod shedding;
 mod slack;
 mod spares;
 mod width;

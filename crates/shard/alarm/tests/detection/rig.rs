@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwall_alarm::{Detector, Forwarder};
 use floodwall_model::*;
@@ -15,6 +16,7 @@ use rand::prelude::*;
 pub(crate) const START: Time = Time(1_800_000_000_000);
 pub(crate) const RATE: u32 = 1000;
 const TICK_MS: i64 = 20;
+pub(crate) const PERIOD_MS: i64 = 1500;
 /// Collectors take up the rule set this often.
 const RULES_MS: i64 = 200;
 /// Routers' timers go off inside a slice, which costs a span the most.
@@ -112,8 +114,8 @@ pub(crate) struct Shard {
     pub(crate) commits: bool,
     /// How long a watch takes to reach each collector.
     pub(crate) watch_ms: Vec<i64>,
-    /// The collectors thin their alarms.
-    pub(crate) thins: bool,
+    /// From `START` on, the collectors read only so many milliseconds of every 1,500.
+    pub(crate) stretch_ms: i64,
     /// How long alarms wait for the replica.
     pub(crate) stale_ms: i64,
     /// The replica has time for only one poll in so many milliseconds.
@@ -178,7 +180,7 @@ impl Shard {
             version: 0,
             commits: true,
             watch_ms: vec![0; collectors],
-            thins: false,
+            stretch_ms: PERIOD_MS,
             stale_ms: 0,
             poll_ms: None,
             dead_from: Time(i64::MAX),
@@ -334,6 +336,9 @@ impl Shard {
             while let Some((arrival, collector, source, sent, sample)) =
                 all.next_if(|(at, ..)| *at <= self.now)
             {
+                if arrival.ms_since(START) % PERIOD_MS >= self.stretch_ms {
+                    continue;
+                }
                 let mut around = self.filters.values().filter(|filter| filter.target.contains(&sample.dst));
                 if self.hides_drops && around.any(|filter| hits(filter, sample.shape)) {
                     continue;
@@ -360,8 +365,12 @@ impl Shard {
                 forwarder.poll_alarms(Instant(now.0 * 1000), now, |_, _| {});
                 continue;
             }
-            if self.paused.contains(&now.ms_since(START)) {
+            if self.paused.contains(&now.ms_since(START)) || now.ms_since(START) % PERIOD_MS > self.stretch_ms
+            {
                 continue;
+            }
+            if self.stretch_ms < PERIOD_MS && now > START && now.ms_since(START) % PERIOD_MS == 0 {
+                forwarder.handle_unread(Duration::from_millis((PERIOD_MS - self.stretch_ms) as u64));
             }
             let is_down = |(which, during): &(usize, Range<i64>)| {
                 *which == usize::from(collector) && during.contains(&now.ms_since(START))
@@ -378,8 +387,9 @@ impl Shard {
                 forwarder.set_filters(self.version, self.filters.values());
             }
             forwarder.poll_alarms(Instant(now.0 * 1000), now, |_, mut alarm| {
-                if self.thins {
-                    alarm.thin();
+                if self.detector.left_places().contains(&true) && collector % 2 == 0 {
+                    let rows = &self.plans.at(now.epoch()).customers;
+                    alarm = floodwall_alarm::without_rows(alarm, self.detector.left_places(), rows);
                 }
                 if let Some(sibling) = &mut self.sibling {
                     sibling.handle_time(now);
@@ -388,7 +398,7 @@ impl Shard {
                 }
                 self.bytes += alarm.size();
                 self.sums += alarm.sum_count();
-                self.too_late += alarm.too_late;
+                self.too_late += alarm.lacks.too_late;
                 self.described.extend(alarm.looks.iter().flat_map(|it| &it.descriptions).map(|it| it.target));
                 self.detector.handle_alarm(
                     collector,

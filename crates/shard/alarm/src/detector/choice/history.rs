@@ -9,6 +9,7 @@ use itertools::Itertools;
 use super::Traffic;
 use crate::SECOND;
 use crate::detector::CollectorId;
+use crate::detector::holes::Holes;
 use crate::detector::series::{Condensed, Piece, Share, Slice};
 
 /// A collector's past is known as far back as the backfill reached, or to the last break in its alarms.
@@ -21,7 +22,9 @@ pub(crate) struct History {
     pub(crate) floor: Slice,
     /// By collector, where its last break ended.
     pub(crate) resumed: Vec<Slice>,
-    /// The latest of those.
+    /// By collector, what it has skipped.
+    pub(crate) holes: Vec<Holes>,
+    /// The latest end of any of those.
     pub(crate) whole_from: Slice,
     /// The most that each class had in one second before it, if the replica's windows have said.
     pub(crate) recalled: Box<[(Class, Volume)]>,
@@ -37,7 +40,8 @@ pub(super) struct Known {
 }
 
 impl History {
-    pub(super) fn known(&self, Traffic { pieces, past }: &Traffic<'_>) -> Vec<Known> {
+    /// Traffic is moved towards the slice `fixed`, across the holes between.
+    pub(super) fn known(&self, Traffic { pieces, past }: &Traffic<'_>, fixed: Slice) -> Vec<Known> {
         let lags = SteadyLags::of(pieces);
         let filled_from = |lag: Slice| (self.arrived_from - lag).min(self.passed_from).max(self.floor);
         // The past names neither its lags nor its collectors, so no comparison may start inside it ahead of a break.
@@ -54,7 +58,10 @@ impl History {
             let heard = heard.get(&(piece.collector, piece.source)).copied();
             let from =
                 if self.totalled.0.contains(piece.share.tag.class()) { self.totalled.1 } else { from(piece) };
-            known.add(from.max(resumed(piece)).max(heard.unwrap_or(from)), &piece.share);
+            let close_up =
+                |slice| self.holes[usize::from(piece.collector)].close_up(slice, fixed, piece.lag.into());
+            let from = close_up(from.max(resumed(piece)).max(heard.unwrap_or(from)));
+            known.add(from, &Share { last: close_up(piece.share.last), ..piece.share });
         }
         past.iter().for_each(|(_, share)| known.add(past_from, share));
         known.into_shares().map(|(from, share)| Known { share, from }).collect()

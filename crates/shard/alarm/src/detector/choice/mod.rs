@@ -97,7 +97,7 @@ pub(super) fn choose<'a>(flood: &Flood<'a>, ground: Ground<'_>) -> Decision<'a> 
         },
     };
     let (traffic, proof) = rest.as_ref().map_or((&flood.traffic, proof), |rest| (&rest.traffic, &rest.proof));
-    let known = flood.history.known(traffic);
+    let known = flood.history.known(traffic, proof.flood.end);
     let span = flood_span(&known, flood.matched, proof);
     let taken = Taken { classes: flood.matched.as_matched(), ..Taken::default() };
     let taken = take((&known, &flood.history), &span, &proof.limit, taken, true);
@@ -127,7 +127,7 @@ impl Flood<'_> {
     /// An earlier choice, with the classes that later samples add to it.
     fn widened(&self, choice: &Choice) -> Choice {
         let (traffic, limit) = (self.without_suspects(&choice.proof), &choice.proof.limit);
-        let known = self.history.known(&traffic);
+        let known = self.history.known(&traffic, choice.proof.flood.end);
         let end = known.iter().map(|it| it.share.last + 1).fold(choice.proof.flood.end, Slice::max);
         let (span, taken) = (choice.onset..end, Taken { classes: self.matched.as_matched(), ..choice.taken });
         let mut taken = take((&known, &self.history), &span, limit, taken, false);
