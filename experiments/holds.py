@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs a fifth of the carrier with nodes held to half of their processor time, and sums each run up in a few lines.
 
-usage: holds.py PROGRAM ROLE:SEED...
+usage: holds.py PROGRAM ROLE:SEED[:PART]...
 
 ROLE is aggregator or collector, or free for a run with no hold. The runs go side by side, and each needs six cores.
 """
@@ -40,8 +40,8 @@ def use_by_phase(bench):
 
 
 def run(load):
-    role, seed = load.split(":")
-    hold = [] if role == "free" else [f"--hold-{role}s", "0.5"]
+    role, seed, part = [*load.split(":"), "0.5"][:3]
+    hold = [] if role == "free" else [f"--hold-{role}s", part]
     with tempfile.NamedTemporaryFile() as result:
         command = [sys.argv[1], "bench", "--preset", "carrier", "--scale", "0.2", "--seed", seed, "--json", result.name]
         bench = subprocess.Popen(command + hold, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)

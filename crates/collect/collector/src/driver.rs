@@ -241,8 +241,9 @@ impl<S: Socket> Driver<S> {
     fn send_alarms(&mut self) {
         while let Some((shard, alarm)) = self.collector.poll_alarm() {
             let (net, replicas) = (&self.uplink.env.net, self.outbox.replicas(shard));
-            let left_by =
-                |replica: &NodeName| Some(self.rationed.get(replica)?.1).filter(|it| it.contains(&true));
+            let left_by = |replica: &NodeName| {
+                self.rationed.get(replica).copied().filter(|(_, left)| left.contains(&true))
+            };
             for (replica, left) in replicas.iter().filter_map(|it| Some((it, left_by(it)?))) {
                 let rows = &self.uplink.plans().at(alarm.read_at.epoch()).customers;
                 net.send(replica, &Message::Alarm(floodwall_alarm::without_rows(alarm.clone(), left, rows)));

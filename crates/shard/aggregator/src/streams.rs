@@ -303,7 +303,8 @@ impl Streams {
         }
     }
 
-    /// An acknowledgement for each stream that has sent anything since the last call. It leaves out the runs
+    /// An acknowledgement for each stream that has sent anything since the last call, or for all if the replica `has_news`.
+    /// It leaves out the runs
     /// that have not changed, since those between deltas that are lost stay for good.
     pub(crate) fn take_acks(
         &mut self,
@@ -311,12 +312,13 @@ impl Streams {
         credit_bytes: usize,
         replays: BTreeSet<CollectorId>,
         done: &RangeSet<Epoch>,
+        has_news: bool,
         now: Now,
     ) -> impl Iterator<Item = (NodeName, Ack)> {
         self.collectors.iter_mut().zip(0..).flat_map(move |(Collector { name, streams, .. }, id)| {
             let shared = shared.remove(&id).unwrap_or_default();
             let wants_replay = replays.contains(&id);
-            let due = streams.iter_mut().filter(|(_, stream)| !stream.unanswered.is_empty());
+            let due = streams.iter_mut().filter(move |(_, stream)| has_news || !stream.unanswered.is_empty());
             due.map(move |(&incarnation, stream)| {
                 let unanswered = std::mem::take(&mut stream.unanswered);
                 let merged =

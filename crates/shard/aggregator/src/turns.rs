@@ -97,10 +97,11 @@ impl<Q> Turns<Q> {
     }
 
     /// The next question that is to be answered, or with no turn to be refused. None has a turn while the thread is
-    /// starved. Then one has, and one more at once for each second since, as the ration may still be short.
+    /// starved or rationed. Then one has, and one more at once for each second since, as the ration may still be short.
     pub(crate) fn poll(&mut self, now: Instant) -> Option<(Q, Option<Turn>)> {
         let at_work = Arc::strong_count(&self.at_work) as u32 - 1;
-        let has_room = self.starved_at.is_none_or(|at| now - at > Duration::from_secs(1) * at_work);
+        let has_room = !self.is_rationed(now)
+            && self.starved_at.is_none_or(|at| now - at > Duration::from_secs(1) * at_work);
         let (_, question) = self.waiting.pop_front_if(|(at, _)| has_room || now - *at >= LONGEST_WAIT)?;
         Some((question, has_room.then(|| self.at_work.clone())))
     }

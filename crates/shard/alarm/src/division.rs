@@ -21,10 +21,16 @@ pub(crate) fn place_of(row: &Row) -> usize {
 }
 
 /// An alarm for a replica that leaves the rows of some places to its siblings.
-pub fn without_rows(mut alarm: Alarm, left: Places, rows: &Customers) -> Alarm {
+///
+/// While it `is_rationed`, it gets the signs of only every other quarter second. One quarter shows a flood of twice the limit, but steady
+/// traffic under the limit seldom gets a watch that way.
+pub fn without_rows(mut alarm: Alarm, (is_rationed, left): (bool, Places), rows: &Customers) -> Alarm {
     let is_kept = |row: Option<&Row>| row.is_some_and(|row| !left[place_of(row)]);
     let has_host = |host: IpAddr| is_kept(rows.owner(host).map(|id| rows.row(id)));
     for signs in [&mut alarm.signs, &mut alarm.spare_signs] {
+        if is_rationed {
+            **signs = (signs.0.only(|it| it.quarter % 2 == 0), signs.1.only(|it| it.quarter % 2 == 0));
+        }
         **signs = (kept_signs(&signs.0, left, has_host), kept_signs(&signs.1, left, has_host));
     }
     alarm.runs.retain_mut(|run| {

@@ -116,8 +116,9 @@ impl Replica {
             self.resent_at = now.instant;
         }
         let done = self.minutes_done(now);
-        let acks = self.streams.take_acks(self.arbiter.shared(), credit_bytes, replays, &done, now);
         let (is_rationed, leaves) = (self.is_rationed, self.detector.left_places());
+        let has_news = std::mem::replace(&mut self.has_said_rationed, is_rationed) != is_rationed;
+        let acks = self.streams.take_acks(self.arbiter.shared(), credit_bytes, replays, &done, has_news, now);
         self.outputs
             .extend(acks.map(|(collector, ack)| Output::Ack(collector, Ack { is_rationed, leaves, ..ack })));
         let silent = collectors.iter().filter(|id| self.streams.is_silent(**id, now.instant));

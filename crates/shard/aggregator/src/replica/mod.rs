@@ -84,6 +84,8 @@ pub struct Replica {
     arbiter: Arbiter,
     is_behind: bool,
     is_rationed: bool,
+    /// Whether it was so at its last acknowledgements.
+    has_said_rationed: bool,
     /// When it was last behind, and when it last handed out windows to be added up.
     behind_at: Option<Instant>,
     summed_at: Instant,
@@ -125,6 +127,7 @@ impl Replica {
             arbiter: Arbiter::default(),
             is_behind: false,
             is_rationed: false,
+            has_said_rationed: false,
             behind_at: None,
             summed_at: now.instant,
             drafted: BTreeMap::new(),

@@ -230,6 +230,33 @@ fn a_replica_that_keeps_falling_behind_adds_up_two_windows_a_second_and_puts_off
 }
 
 #[test]
+#[should_panic = "the minute is late"]
+fn known_issue_a_rationed_replica_drafts_a_minute_within_fifteen_seconds_of_its_last_window() {
+    let mut rig = Rig::new();
+    rig.run_to(59_000);
+    rig.replica.set_rationed(true);
+    rig.run_to(79_000);
+    assert_eq!(rig.drafts, 1, "the minute is late");
+}
+
+#[test]
+fn a_rationed_replica_says_at_once_which_rows_it_leaves_and_takes_them_back_from_a_sibling_that_is_down() {
+    let mut rig = Rig::new();
+    rig.run_to(5_000);
+    rig.cut = 0..u64::MAX;
+    rig.run_to(5_500);
+    rig.replica.set_rationed(true);
+    rig.run_to(5_600);
+    assert_eq!(rig.ack.take().map(|ack| (ack.is_rationed, ack.leaves)), Some((true, [false, true, false])));
+
+    rig.replica.handle_down(&"b".into());
+    rig.resend(1);
+    rig.replica.handle_tick(at(5_800));
+    let mut outputs = std::iter::from_fn(|| rig.replica.poll_output());
+    assert!(outputs.any(|it| matches!(it, Output::Ack(_, ack) if ack.leaves == [false; 3])));
+}
+
+#[test]
 fn a_siblings_partial_window_does_not_take_the_place_of_deltas_that_have_been_acknowledged() {
     let mut rig = Rig::new();
     rig.cut = 202..205;

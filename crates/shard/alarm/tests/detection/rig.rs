@@ -116,6 +116,8 @@ pub(crate) struct Shard {
     pub(crate) watch_ms: Vec<i64>,
     /// From `START` on, the collectors read only so many milliseconds of every 1,500.
     pub(crate) stretch_ms: i64,
+    /// The collectors know which rows the replica leaves to its siblings.
+    pub(crate) divides: bool,
     /// How long alarms wait for the replica.
     pub(crate) stale_ms: i64,
     /// The replica has time for only one poll in so many milliseconds.
@@ -181,6 +183,7 @@ impl Shard {
             commits: true,
             watch_ms: vec![0; collectors],
             stretch_ms: PERIOD_MS,
+            divides: false,
             stale_ms: 0,
             poll_ms: None,
             dead_from: Time(i64::MAX),
@@ -387,9 +390,9 @@ impl Shard {
                 forwarder.set_filters(self.version, self.filters.values());
             }
             forwarder.poll_alarms(Instant(now.0 * 1000), now, |_, mut alarm| {
-                if self.detector.left_places().contains(&true) && collector % 2 == 0 {
+                if self.divides && self.detector.left_places().contains(&true) {
                     let rows = &self.plans.at(now.epoch()).customers;
-                    alarm = floodwall_alarm::without_rows(alarm, self.detector.left_places(), rows);
+                    alarm = floodwall_alarm::without_rows(alarm, (true, self.detector.left_places()), rows);
                 }
                 if let Some(sibling) = &mut self.sibling {
                     sibling.handle_time(now);

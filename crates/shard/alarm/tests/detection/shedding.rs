@@ -101,6 +101,7 @@ fn rationed_replicas_divide_the_rows_and_each_takes_all_once_its_siblings_are_go
         let mut shard =
             Shard::new((0..30).map(|nth| row(&format!("10.{nth}.0.0/16"), [100, 1000, 20_000])).collect());
         shard.detector.set_siblings([0, 1, 2].map(|other| other != place));
+        shard.divides = place > 0;
         ration(&mut shard, true);
         shard.send(&victims, Tcp, 30 * 40, -3000..8000);
         shard.send(&victims, Udp, 30 * 200, 2000..8000);
