@@ -116,17 +116,17 @@ impl Replica {
             self.resent_at = now.instant;
         }
         let done = self.minutes_done(now);
-        let (is_rationed, leaves) = (self.is_rationed, self.detector.left_places());
-        let has_news = std::mem::replace(&mut self.has_said_rationed, is_rationed) != is_rationed;
-        let acks = self.streams.take_acks(self.arbiter.shared(), credit_bytes, replays, &done, has_news, now);
-        self.outputs
-            .extend(acks.map(|(collector, ack)| Output::Ack(collector, Ack { is_rationed, leaves, ..ack })));
         let silent = collectors.iter().filter(|id| self.streams.is_silent(**id, now.instant));
         let silent: Vec<_> = silent.map(|id| self.streams.name(*id).clone()).collect();
         let mut replicas = self.plans.newest().replicas(self.shard);
         self.detector.set_siblings(std::array::from_fn(move |_| replicas.next()).map(|replica| {
             replica.is_some_and(|it| self.siblings.hears_all_but(&it.name, &silent, now.instant))
         }));
+        let (is_rationed, leaves) = (self.is_rationed, self.detector.left_places());
+        let has_news = std::mem::replace(&mut self.has_said_rationed, is_rationed) != is_rationed;
+        let acks = self.streams.take_acks(self.arbiter.shared(), credit_bytes, replays, &done, has_news, now);
+        self.outputs
+            .extend(acks.map(|(collector, ack)| Output::Ack(collector, Ack { is_rationed, leaves, ..ack })));
         self.metrics.silent_collectors.set(silent.len() as i64);
         self.metrics.siblings.set(self.siblings.count_live(now.instant) as i64);
         self.metrics.windows_held.set(self.windows.ledgers.len() as i64);

@@ -1,0 +1,72 @@
+# Blocking on half of the processor time
+
+## The problem
+
+With replicas or collectors held to half of their processor time for 20 s, every flood from a worth of 100 should be blocked within 3 s. Held collectors took up to 8.3 s and held replicas up to 13.3 s.
+[The manual](../docs/performance.md#overload) has the last figures. The runs here are `experiments/holds.py` on a quiet machine with 32 cores, three or four side by side. Several changes went into each step, and none was timed by itself.
+
+Four of six runs also had another wrong answer, of two kinds:
+
+| wrong answer | cause | now |
+| --- | --- | --- |
+| A blocked flood changed, and got through for 3.2 to 5.3 s. | It waits as a new flood does. | It goes with that delay. |
+| A new filter let a blocked flood through, once. | A choice of matches that had been put off went by the specimens of the flood's first second. The flood may have changed since. This was read in the code, and the run was not traced. | While anything is shed, matches are only added. The choice that was put off asks for a new description, and goes by its last two seconds. |
+
+## Collectors
+
+By a profile, receiving is 15% of a collector's time, decoding and clocks 24%, samples and prints 9%, the alarm lane 27% and counting 13%. So the alarm lane and what it needs take three quarters, and no shedding of detail fits it into a half.
+
+| option | why not |
+| --- | --- |
+| Drop the records of blocked floods early. | Each must still be matched against its rule, or a new vector beside it goes unseen. That leaves a gain of about 6%. Not built. |
+| Read the watched targets all the time, and the rest in stretches. | Receiving and decoding everything leaves a stretch of a quarter second, and less on any other mix. Not built. |
+| **Shorter periods, a closed socket, and choices that know of the holes** | Kept. |
+
+A flood that just misses a stretch waits for the period, and then for 0.55 s of it to be read. Receiving the skipped datagrams took 30% of the ration, so the socket's queue is now shrunk to nothing once it holds all that can be read.
+By calculation that raises the speed from 0.47 of real time to 0.57, at which a period of 1.5 s is enough.
+
+The slowest floods had another cause. Each hole passed for a lost alarm, after which a flood has no past to be compared with. So its choice of classes waited for up to 2.3 s, and then took only some of a mix's five protocols.
+An alarm now says how much was skipped, and the choice sees the stretches as one unbroken time.
+
+| step | longest time to block, by seed (s) |
+| --- | --- |
+| before | 8.3, 4.4, 4.6 |
+| all of the above | 2.7, 2.5, 2.3, 2.8, 2.6, 2.6 |
+| the socket also stays closed while a hole's queue is received | 3.07, 2.4, 2.7 |
+
+The last step mends what a model showed: a collector at an eighth of its speed did nothing but receive datagrams that it had given up. Other changes to the collector landed with it.
+A first version also took a hole for no loss to a subnet with no earlier traffic. A test then got a rule for the subnet where fourteen of its hosts were flooded.
+
+## Replicas
+
+**The benchmark's ration is not half of what a replica needs.** It is half of the use in seconds 16 to 20, which was 194 to 354 ms a second. With no hold, the same seeds take 349 to 439 in seconds 22 to 40, since most floods and the carpet begin later.
+So the held replicas had 27 to 42% of their need. Collectors had 48%. The hold has not been changed.
+
+| option | why not |
+| --- | --- |
+| Collectors hold their deltas back. | Deltas are about an eighth of a held replica's time. It would also take the collectors for silent, on which windows and minutes depend. Not built. |
+| Collectors send nothing that a rule hits. | Totals make that cheap already. What is dear is new floods and innocent watches. Not built. |
+| A replica spins for a moment, to see whether its ration has ended. | A ration that is enough looks the same, and would never end. Not built. |
+| **Each row has one replica that answers for it, and rationed replicas leave the rest** | Kept. It is the only one that gains a factor. |
+
+| step | floods during the hold, median / longest (s), seeds 1 to 3 |
+| --- | --- |
+| before | 8.8 / 13.3, 2.4 / 4.2, 3.8 / 5.7 |
+| replicas pass over their siblings' sums, and take all signs and descriptions again | 9.9 / 14.6, 2.3 / 5.2, 3.7 / 6.3 |
+| proofs in haste, short polls, and siblings are trusted while they are connected | 9.3 / 13.8, 1.0 / 5.2, 4.6 / 7.6 |
+| the collectors take the siblings' rows out, and old alarms make a replica behind | 4.9 / 11.7, 0.7 / 3.7, 0.9 / 4.8 |
+
+New floods had been getting whole protocols meanwhile. With descriptions again, the mean collateral of a run fell from between 12 and 16% to between 1 and 3%.
+
+## Wrong guesses
+
+- That sums were the cost. A profile of a replica that had fallen behind had 40% in the test of chance. It renewed proofs whose rules were waiting in its own inbox, and one poll took seconds.
+- That a sibling's beats show whether it runs. They wait in the same inbox, so a replica that fell behind took all rows back.
+- That a replica with an empty inbox has time to spare. Its connections have 40% of the work, so a backlog can lie in the sockets.
+
+## Three reports that were not confirmed
+
+**Blocks that were too wide under held replicas.** No run on this page had one.
+
+**A replica that restarted or died, and a controller with no connection to two replicas.** `experiments/long_stops.py` ran twice under load, on a machine with a load of 60 to 80. It stopped one replica and then all three for 39 to 45 s, and let all three run for only a millisecond at a time for 40 s.
+It did the same to one controller and then to all, with stops of up to 4 s. Ten seconds after each of the ten faults, every node was alive and had as many peers as before.
