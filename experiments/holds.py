@@ -22,7 +22,7 @@ PHASES = [(17, 20), (22, 40), (52, 59)]
 
 def worked(bench, role):
     """The mean processor time of a role's nodes so far, in milliseconds."""
-    pids = subprocess.run(["pgrep", "-P", str(bench.pid), "-f", f" {role}-"], capture_output=True, text=True).stdout.split()
+    pids = subprocess.check_output(["pgrep", "-P", str(bench.pid), "-f", f" {role}-"], text=True).split()
     stats = [Path(f"/proc/{pid}/stat").read_text().split() for pid in pids]
     return 10 * sum(int(stat[13]) + int(stat[14]) for stat in stats) / len(stats)
 

@@ -30,7 +30,7 @@ replicas, controllers = ([name for name in sorted(pids) if name.startswith(role)
 
 def peers():
     texts = {node["name"]: opener.open(node["http"] + "/metrics", timeout=10).read().decode() for node in nodes}
-    return {name: re.search(r"^floodwall_peers_connected (\d+)", text, re.M)[1] for name, text in texts.items()}
+    return {name: re.search(r"^floodwall_peers_connected (\d+)", text, re.MULTILINE)[1] for name, text in texts.items()}
 
 
 def starve(names, seconds, stops):

@@ -139,8 +139,8 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | seed 45003937 | 1 | 5 | Agree. Its faults are staged with three kinds of disk. |
 | seed 45001879 | 1 | 1 | Agree. |
 | seeds 45002171 and 45004172 | 2 | 5 | Agree, weakly. They were only rerun, and the like seed 33000603 is listed. |
-| a saturated shard restarted | 4 | open | Listed. |
-| an aggregator died around a pause | 4 | open | Listed. |
+| a saturated shard restarted | 4 | 5 | [Not reproduced](rations.md#three-reports-that-were-not-confirmed), after this reading. Its refused requests are listed. |
+| an aggregator died around a pause | 4 | 5 | [Not reproduced](rations.md#three-reports-that-were-not-confirmed), after this reading. |
 | a controller reached neither replica | 4 | open | It had left the README with no record of an attempt, and the second reading put it back. |
 | a minute 251 records short | 1 | 5 | Agree: 160 seeds. |
 

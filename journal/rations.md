@@ -33,8 +33,10 @@ An alarm now says how much was skipped, and the choice sees the stretches as one
 | before | 8.3, 4.4, 4.6 |
 | all of the above | 2.7, 2.5, 2.3, 2.8, 2.6, 2.6 |
 | the socket also stays closed while a hole's queue is received | 3.07, 2.4, 2.7 |
+| the same, in the last build | 3.9, 2.4, 2.3 |
 
-The last step mends what a model showed: a collector at an eighth of its speed did nothing but receive datagrams that it had given up. Other changes to the collector landed with it.
+The flood of 3.9 s was proved after 1.2 s, so its first filter probably fell short, and the next had to wait for another stretch. It was not traced.
+The second step mends what a model showed: a collector at an eighth of its speed did nothing but receive datagrams that it had given up. Other changes to the collector landed with it.
 A first version also took a hole for no loss to a subnet with no earlier traffic. A test then got a rule for the subnet where fourteen of its hosts were flooded.
 
 ## Replicas
@@ -55,6 +57,15 @@ So the held replicas had 27 to 42% of their need. Collectors had 48%. The hold h
 | replicas pass over their siblings' sums, and take all signs and descriptions again | 9.9 / 14.6, 2.3 / 5.2, 3.7 / 6.3 |
 | proofs in haste, short polls, and siblings are trusted while they are connected | 9.3 / 13.8, 1.0 / 5.2, 4.6 / 7.6 |
 | the collectors take the siblings' rows out, and old alarms make a replica behind | 4.9 / 11.7, 0.7 / 3.7, 0.9 / 4.8 |
+| half of the signs, no questions while rationed, and the collectors are told at once | 3.7 / 10.4, 0.8 / 4.4, 0.8 / 3.5 |
+| the same with about half of the real need | 0.8 / 5.0, 0.7 / 3.3, 0.7 / 2.1 |
+
+**So the goal is not met.** Late floods fell from 103, 44 and 84 to 59, 8 and 7, and every flood that began after the hold was blocked within 1.4 s. The slowest that are left are of two kinds:
+
+- They begin in the hold's first two seconds. A replica takes about a second to find that it is rationed, and then has the answers that it has begun and a backlog of whole alarms. A quicker test would also fire on a busy machine.
+- They begin just after the carpet, which seed 1 has within the hold. It takes tens of thousands of sums to prove, and one judgement reads them all. Sums by subnet for a wide watch would be the next step.
+
+The checker's `overload` ran once, on the step before the last and on a busy machine. One flood of two seconds was missed, and several were late.
 
 New floods had been getting whole protocols meanwhile. With descriptions again, the mean collateral of a run fell from between 12 and 16% to between 1 and 3%.
 

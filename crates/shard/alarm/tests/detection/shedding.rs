@@ -168,3 +168,36 @@ fn a_rationed_replica_gives_up_no_match_for_a_shape_that_its_flood_has_left_behi
         assert!(times.all(|ms| shard.dropped(host(), &one_length(36), ms) >= 0.9), "{}", shard.story());
     }
 }
+
+#[test]
+#[should_panic = "shares in one poll"]
+fn known_issue_a_rationed_replica_judges_a_carpet_in_steps_that_hold_up_no_other_flood() {
+    let mut shard = Shard::new(vec![row("10.1.0.0/16", [100, 1000, 50_000])]);
+    shard.poll_ms = Some(20);
+    ration(&mut shard, true);
+    shard.send(&hosts("10.1.0.0/16"), Udp, 100_000, 0..1000);
+    for ms in (0..1000).step_by(20) {
+        let before = shard.detector.work();
+        shard.play_until(ms);
+        // That is about a third of a second on a tenth of a core.
+        assert!(
+            shard.detector.work() - before <= 100_000,
+            "{} shares in one poll",
+            shard.detector.work() - before
+        );
+    }
+}
+
+#[test]
+#[should_panic = "gets through"]
+fn known_issue_between_holes_a_flood_is_stopped_in_time_even_if_its_first_stretch_falls_short() {
+    for onset in (6000..6000 + PERIOD_MS).step_by(10) {
+        let mut shard = shard().seeded(onset as u64);
+        // The collectors read at four tenths of real time.
+        shard.stretch_ms = 600;
+        shard.carry(&victim(), &one_length(1200), 200.0, onset..onset + 3000);
+        let read = onset + 3000 - (onset + 3000) % PERIOD_MS * 6 / 10;
+        shard.play_until(read);
+        assert!(shard.dropped(host(), &one_length(1200), read) >= 0.5, "the flood from {onset} gets through");
+    }
+}
