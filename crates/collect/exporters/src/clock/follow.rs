@@ -143,6 +143,9 @@ impl Clock {
         self.estimate.raise(rise, now);
         self.front.iter_mut().for_each(|front| front.follow(late));
         self.disturbance.follow(late - rise);
+        if self.front.is_some() {
+            self.disturbance.note_trouble(now);
+        }
         self.placement.rise_to(self.estimate.offset, lag);
         let to = self.followed_by(now).max(since - self.grain() + FOLLOWED_IN);
         self.steps.spoil_doubted(Span { from: now, to }, lag, now);

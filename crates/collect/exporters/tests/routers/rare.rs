@@ -114,6 +114,7 @@ replay! {
     a_step_back_in_a_stall_blocks_nobody_though_a_queue_drains: check_three_quarters(22_019_602);
     a_step_back_after_a_delay_ends_blocks_nobody: check_three_quarters(30_001_191, Ipfix);
     a_step_back_in_a_drain_blocks_nobody: check_three_quarters(30_003_638, Ipfix);
+    steps_soon_after_one_that_was_followed_are_no_caches_disorder: check_in_any_trouble(90_004_647);
     two_short_steps_back_block_nobody: check_three_quarters(30_004_064, Ipfix);
     a_fine_clock_that_is_read_on_whole_seconds_shows_its_step: check_cache_that_steps(101_002_663);
     a_step_that_passes_for_drift_in_a_cache_blocks_nobody: check_cache_that_steps(30_002_378);
