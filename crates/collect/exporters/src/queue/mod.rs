@@ -325,7 +325,9 @@ impl Queue {
         let since = if self.stalled.overlaps(Span::at(sent)) { self.stalled.from } else { sent };
         let caution = [if by > QUICK { by } else { self.aftermath.backlog(self.now) }, 0];
         let mut taken = Taken { caution, ..Taken::within(Span { from: since - self.usual_gap, to: sent }) };
-        self.unseen.iter_mut().for_each(|unseen| unseen.widen(&mut taken, heard, false));
+        // The usual pace leaves out overtaken samples, so they are no surplus over it.
+        let uncounted = Heard { samples: 0, ..*heard };
+        self.unseen.iter_mut().for_each(|unseen| unseen.widen(&mut taken, &uncounted, false));
         taken
     }
 
@@ -375,10 +377,7 @@ impl Queue {
         let has_stepped = !(0..waited + LONGEST_LEAP).contains(&stamped);
         let passed = if has_stepped { waited + self.late } else { stamped };
         self.unseen.take_if(|unseen| unseen.is_over(heard, passed));
-        if heard.is_still_late
-            && waited - passed > LULL
-            && (self.misses(waited - passed) || !self.is_prompt())
-        {
+        if heard.is_still_late && waited - passed > LULL && self.misses(self.usual_gap.max(waited - passed)) {
             let unseen = Unseen::new(
                 waited - passed,
                 heard,

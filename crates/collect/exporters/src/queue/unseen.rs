@@ -4,7 +4,7 @@
 //! uptime can stand still while it stalls. Until the two differ, each sample's interval holds both readings. That also goes
 //! for what is left of the silence when a queue has stopped draining.
 
-use super::{HABIT, HELD_OVER, Heard, LULL, QUICK, SLOWEST, Taken};
+use super::{HABIT, HELD_OVER, Heard, LULL, MISSED, QUICK, SLOWEST, Taken};
 use crate::clock::STEADY;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
@@ -72,7 +72,7 @@ impl Unseen {
         // A turn that is still arriving has yet to show its size.
         if passed > 2 {
             let surplus = self.samples as f32 - USUAL * self.pace * self.passed as f32;
-            self.has_hurried |= surplus > self.pace * QUICK as f32;
+            self.has_hurried |= surplus > self.pace * QUICK as f32 + MISSED;
             self.is_calm |=
                 !(self.has_stalled || self.has_hurried) && self.passed >= SECOND && surplus <= 0.0;
         }
