@@ -392,3 +392,4 @@ with eight times the floods and customers, a seed took twice as long. Such seeds
 | 3000300030, dense | A mixed flood began as its row changed shards, with two of three collectors cut off. With no past, the rule stopped the third that was in sight, and left two protocols. | The check. Within a second of such a move, it asks for that much. |
 | 5001300038, dense | A mimic and its service left 1.007 times a limit worth 20. | The check. Under a worth of 100, a service's rest may be up to 1.1. |
 | 5000300043, 5000300044 and 5000300050, dense | After restarts and a partition, narrower matches let floods through, and a service's own protocol was taken for a vector. | The system, in [its pasts](sparing-the-usual.md#a-replica-that-joins-late) and in [what it gives back](sparing-the-usual.md#longer-pulses). The causes were read from the filters and not traced, and a seed's faults change with each build. |
+| 5000102195 | A flood changed its shape as its row changed shards. The old shard still had its sums, which proved a leak, but no new specimens, so it narrowed the rule back again and again. | The system. A shard leaves the matches of a target that has left it alone, unless it proves a new class. |

@@ -341,6 +341,7 @@ impl Detector {
         self.reviews.debt = ((debt - per_ms * self.now.ms_since(since).max(0) as f32).max(0.0), self.now);
         for crossing in found.iter_mut().filter(|it| !it.built_in && !it.classes.is_empty()) {
             let unfitted = self.tree.track(crossing.target).and_then(|track| track.unfitted.take());
+            let unfitted = unfitted.filter(|it| !it.is_leak || self.left_in(crossing.target).is_none());
             if !self.stays_coarse(crossing.target) {
                 unfitted.into_iter().for_each(|proof| self.answer(crossing.target, proof));
                 let fitting = self.described.get(&crossing.target).and_then(|it| it.fitting.as_ref());
@@ -501,7 +502,10 @@ impl Detector {
             (self.now, self.flood_classes(target, Some(fitting)), self.limits_of(target));
         (fitting.due, fitting.not_before) = (None, now.plus_ms(PAUSE_MS[0]));
         let Some(limits) = limits.filter(|_| {
-            !classes.is_empty() && fitting.fingerprint.generation > 0 && !self.stays_coarse(target)
+            !classes.is_empty()
+                && fitting.fingerprint.generation > 0
+                && !self.stays_coarse(target)
+                && self.left_in(target).is_none()
         }) else {
             (fitting.repeat, fitting.follower) = (None, fitting.follower.take().map(Follower::idle));
             return None;

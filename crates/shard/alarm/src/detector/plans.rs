@@ -117,8 +117,12 @@ impl Detector {
     /// Whether a flood began after its target had left this shard. Its traffic soon stops coming here, so that floods on
     /// its hosts would look like bursts under their limits, and its new shard has all of it.
     pub(super) fn is_for_another_shard(&self, target: IpNet, flood: &Range<Slice>) -> bool {
-        self.shard.is_some_and(|own| self.plan.shard_for(target) != Some(own))
-            && self.moved_in(target).is_some_and(|moved| flood.start >= moved)
+        self.left_in(target).is_some_and(|left| flood.start >= left)
+    }
+
+    /// When a target left this shard, if that is within the horizon. Its sums come here for a while longer, but its specimens do not.
+    pub(super) fn left_in(&self, target: IpNet) -> Option<Slice> {
+        self.shard.filter(|own| self.plan.shard_for(target) != Some(*own)).and_then(|_| self.moved_in(target))
     }
 
     /// The first slice that is evidence. What came under a higher limit is not judged by a lower one.
