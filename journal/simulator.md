@@ -393,3 +393,4 @@ with eight times the floods and customers, a seed took twice as long. Such seeds
 | 5001300038, dense | A mimic and its service left 1.007 times a limit worth 20. | The check. Under a worth of 100, a service's rest may be up to 1.1. |
 | 5000300043, 5000300044 and 5000300050, dense | After restarts and a partition, narrower matches let floods through, and a service's own protocol was taken for a vector. | The system, in [its pasts](sparing-the-usual.md#a-replica-that-joins-late) and in [what it gives back](sparing-the-usual.md#longer-pulses). The causes were read from the filters and not traced, and a seed's faults change with each build. |
 | 5000102195 | A flood changed its shape as its row changed shards. The old shard still had its sums, which proved a leak, but no new specimens, so it narrowed the rule back again and again. | The system. A shard leaves the matches of a target that has left it alone, unless it proves a new class. |
+| 1000102202 | A collector was waiting for its routers when it lost power. That held a window open for 2 s more, though its next process had begun. | The system. Only a collector's newest process holds a window open. |

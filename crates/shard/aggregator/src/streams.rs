@@ -269,7 +269,7 @@ impl Streams {
 
     /// Whether a collector has read well past a window, and has exporters too slow to have reported on it.
     pub(crate) fn waits_for_exporters(&self, id: CollectorId, epoch: Epoch, now: Instant) -> bool {
-        self.live(id, now).any(|stream| {
+        self.live(id, now).max_by_key(|stream| stream.current_at).is_some_and(|stream| {
             stream.first_window <= epoch && stream.read_at.epoch() > epoch + 1 && stream.has_slow_exporters()
         })
     }
