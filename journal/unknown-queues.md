@@ -55,7 +55,7 @@ nobody. Some of the rise is the price of believing real Open vSwitch, which send
 and three floods in the next seven seconds were missed. Believing it took the starved crossings from 37 to 44 in 1,000 seeds.
 The new excuse is not the old one narrowed: on an earlier build, the old one refused 3 of the 54 blocks that the new one granted.
 
-The queue was meant to shrink, and grew by about 140 lines. Its ledger of overdue time, its fastest speed and the aftermath's own test of pace
+The queue was meant to shrink, and grew by about 170 lines. Its ledger of overdue time, its fastest speed and the aftermath's own test of pace
 went, and the mends below came.
 
 ## What was tried
@@ -83,6 +83,23 @@ About one sFlow world in 170 broke a promise, mostly with no starvation.
 
 The tests demanded four things that no export shows, and now allow for them. Those are a backlog of 15 samples or fewer, a delay that whole seconds
 hide, a sample within 50 ms of its window's edge, and the drain of a stall of 100 ms or less. An agent with any of these is steady by the promises' own terms.
+
+A prompt agent whose stall never shows is granted its twin's windows too, and one that holds two turns over between its counters its twin's block.
+
+## New seeds
+
+Worlds 90,000,000 to 90,019,999, of every kind of exporter, were new. **Thirteen failed, so the goal of none was missed.** The mends below came after that run, which was not repeated.
+
+| what failed | runs | since |
+| --- | --- | --- |
+| Flow records: three crossings after steps both ways, and a flood that the run's end cut short | 4 | They are the clocks' matter. |
+| 0.9 times a limit crossed in a steady agent's first seconds, since counters passed for turns. | 2 | mended |
+| A steady agent's swings passed for a relapse, which hid a flood. | 1 | mended |
+| A wrong window whose twin is undisturbed | 4 | Two have a test of their own. For the others, a window's precision need only cover its sample's way out. |
+| A wrong window behind slow turns | 2 | listed |
+
+No sFlow world blocked 0.75 times a limit without a twin. Mixes of the same range missed three floods behind thin agents in a slower path. **Two came from this page's
+changes,** which took a few samples of chance, or overtaken ones, for a backlog, and are mended. The third failed before too, and is listed with a burst that an earlier range missed. That one was not traced.
 
 ## Two reports about pmacct
 

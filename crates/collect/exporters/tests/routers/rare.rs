@@ -129,7 +129,8 @@ replay! {
     a_path_that_slows_in_an_agents_flood_does_not_hide_it: check_two_seconds(20_582, Sflow);
     a_slower_path_hides_no_thin_agents_flood_90003572: check_two_seconds(90_003_572);
     a_slower_path_hides_no_thin_agents_flood_90006318: check_two_seconds(90_006_318);
-    known_issue_a_thin_agents_flood_is_blocked_in_no_order: check_two_seconds(90_007_317) => "blocked at None";
+    known_issue_an_agents_flood_is_blocked_in_no_order: check_two_seconds(90_007_317) => "blocked at None";
+    known_issue_an_agents_burst_is_blocked_in_a_slightly_slower_path: check_one_second(20_333, Sflow) => "blocked at None";
     a_queue_in_a_delay_hides_no_agents_flood: check_two_seconds(70_001_545);
     traffic_that_leaps_in_an_agents_drain_blocks_nobody: check_three_quarters(70_008_560);
     two_seconds_are_blocked_53000050: check_two_seconds(53_000_050, Ipfix);

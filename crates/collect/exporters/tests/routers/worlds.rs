@@ -278,6 +278,12 @@ fn the_windows_of_an_even_drain_that_does_not_show_are_its_twins() {
     });
 }
 
+#[test]
+#[should_panic(expected = "2 failed")]
+fn known_issue_slow_turns_leave_complete_windows_right() {
+    for_each_seed([90_014_718, 90_015_845].into_iter(), check_in_any_trouble);
+}
+
 /// No twin excuses these.
 #[test]
 fn a_starved_agent_blocks_nobody_though_its_stall_has_seemed_over() {
