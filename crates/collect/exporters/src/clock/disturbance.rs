@@ -105,6 +105,7 @@ impl Disturbance {
         let ([present, last], began) = self.allowed.get_or_insert(([bounds; 2], now));
         *present = Bounds { low: present.low.max(bounds.low), high: present.high.min(bounds.high) };
         if present.low.max(last.low) - present.high.min(last.high) > STEADY + DRIFT {
+            self.note_trouble(now);
             (self.unsteady_at, self.allowed) = (now, Some(([bounds; 2], now)));
         } else if now - *began >= TROUBLE_MEMORY {
             (*last, *present, *began) = (*present, bounds, now);

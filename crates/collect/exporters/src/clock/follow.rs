@@ -76,7 +76,9 @@ impl Clock {
         {
             self.steps.note_late(late, now - self.grain(), now);
         }
-        if self.estimate.is_draining() || late > STEADY {
+        let has_rest =
+            || self.front.is_some() && self.blur() == 0 && self.estimate.rise() > EXACT + self.coarseness();
+        if self.estimate.is_draining() || late > STEADY || (self.steps.is_unmeasured(now) && has_rest()) {
             self.steps.prolong(now);
         }
         if bounds.high - self.estimate.offset < STEADY {

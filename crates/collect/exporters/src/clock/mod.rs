@@ -413,7 +413,9 @@ impl Clock {
             let from = if now - self.unbelievable.to < HABIT { self.unbelievable.from } else { now };
             self.unbelievable = Span { from, to: now };
             // Only a step back makes a flow end after its header, unless that is the router's habit.
-            let is_step = end >= believable.to && now - from < 2 * SECOND && from - self.first_heard > MEMORY;
+            let steady = if self.usual_pause <= STEADY { STEADY } else { 0 };
+            let is_step =
+                end >= believable.to + steady && now - from < 2 * SECOND && from - self.first_heard > MEMORY;
             if let Some(front) = self.front.as_mut().filter(|_| is_step) {
                 front.note_disorder(header + end - ends.earliest.min(header));
                 self.disturbance.note_unsteady(now);

@@ -115,6 +115,10 @@ replay! {
     a_step_back_after_a_delay_ends_blocks_nobody: check_three_quarters(30_001_191, Ipfix);
     a_step_back_in_a_drain_blocks_nobody: check_three_quarters(30_003_638, Ipfix);
     steps_soon_after_one_that_was_followed_are_no_caches_disorder: check_in_any_trouble(90_004_647);
+    steps_that_a_slow_timer_hides_send_a_steady_caches_flood_90013516: check_in_any_trouble(90_013_516);
+    steps_that_a_slow_timer_hides_send_a_steady_caches_flood_90017661: check_in_any_trouble(90_017_661);
+    what_a_step_ahead_leaves_of_a_step_back_spoils_windows: check_disturbed_windows(90_017_062);
+    a_steady_step_that_leaves_a_flow_after_its_header_hides_no_burst: check_one_second(90_017_782);
     two_short_steps_back_block_nobody: check_three_quarters(30_004_064, Ipfix);
     a_fine_clock_that_is_read_on_whole_seconds_shows_its_step: check_cache_that_steps(101_002_663);
     a_step_that_passes_for_drift_in_a_cache_blocks_nobody: check_cache_that_steps(30_002_378);

@@ -12,6 +12,7 @@ use crate::hidden::Twin;
 use crate::mix::{Dice, STEADY};
 use crate::mixes::{for_each_seed, play_all, seeds};
 use crate::rig::Rig;
+use crate::twin::is_owed;
 use crate::world::{FIRST_FAULT, Kind, Trouble, Truth, World};
 
 const KINDS: [Kind; 5] = [Kind::V9, Kind::Ipfix, Kind::SeldomIpfix, Kind::Sflow, Kind::Turns];
@@ -159,7 +160,8 @@ impl Trial {
         let owed =
             if self.trouble == Trouble::Starve { Twin::evidence } else { Twin::evidence_after_counters };
         let owed_at = twin(rig).and_then(|twin| proved_at(owed(&twin)));
-        let is_twins = owed_at.is_some_and(|owed_at| owed_at <= at + 1_000);
+        let is_twins = owed_at.is_some_and(|owed_at| owed_at <= at + 1_000)
+            || is_owed(&rig.routers[0].sent, self.world.timer, at, proved_at);
         self.wrongs.push((if is_twins { Wrong::TwinBlocked } else { wrong }, at));
     }
 
