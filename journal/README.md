@@ -27,6 +27,7 @@ the sketch. The files follow the data's path.
 - [Caution near a disturbance](caution.md)
 - [An sFlow agent's queue is unknown for as long as it was silent](unknown-queues.md)
 - [Which windows a fault spoils, and which bursts are believed](proved-moves.md)
+- [Crowded stamps, hindsight and uneven scans](crowded-stamps.md)
 - [True time between nodes](true-time.md)
 - [Counting a router once when it exports to two collectors](dual-export.md)
 - [Declared routers, and the copies that no record shows](declared-routers.md)

@@ -64,7 +64,7 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | a_flood_that_is_exported | 4 | 4 | Agree. The limit is 160 s, against 60 s in BRIEF.md, with FloodwallRecordsTooLate and a test. |
 | a_busy_collector | 4 | 4 | Agree. The test gained an always-late router, for which it is fixed. The first input is still missed, but is a disturbance, and raises the alert. |
 | routers/whole_second_flood_after_a_slipped_scan | 2 | 1 | Agree. |
-| two_seconds_are_blocked | 2 | open | Listed. |
+| two_seconds_are_blocked | 2 | 1 | [Fixed for flow records](crowded-stamps.md), and not read independently. sFlow has a row of its own. |
 | one_second_is_blocked | 2 | open | [Four causes are fixed](proved-moves.md#bursts). A small step ahead that whole seconds hide was [put back](known-issues-since-0.5.0.md#the-stretched-burst). |
 | a_burst_of_one_second | 2 | 2 | Put back, since it had vanished while its test failed. The second reading accepts the safe side. |
 | routers/restart_between_turns_hides_a_flood | 2 | 1 | Agree. |
@@ -110,7 +110,7 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | counts/history_refused_after_outage_with_one_replica_away | 1 | 2 | Agree. The disks are the same, and INTERFACE.md asks for a 503. |
 | a_starved_replica | 4 | open | Put back, since its test and row had been deleted while the behaviour stayed. Listed, with no test. |
 | windows_around_a_disturbance | 2 | open | Listed. |
-| a_steady_caches_records, windows_after_a_stream_thins | 2 | open | Listed, narrowed to needless slack and a rare partial window. |
+| a_steady_caches_records, windows_after_a_stream_thins | 2 | 1 | [Fixed](crowded-stamps.md), and not read independently. Slack from an uneven scan is listed with the missed bursts. |
 | detect/new_router_hides_floods | 2 | open | Listed. |
 | a_minute_is_saved_in_time | 1 | 1 | Put back, and since fixed. That widens the loss under clocks_that_run_ahead to steps of a few seconds. |
 | a_replica_that_was_down | 1 | 2 | Agree. The two histories are equal, and a saved minute may never change. |

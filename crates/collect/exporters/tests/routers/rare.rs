@@ -45,6 +45,7 @@ replay! {
     a_step_ahead_before_an_idle_routers_first_flow_hides_no_burst: check_one_second(4_017);
     a_steady_step_that_takes_back_a_tick_hides_no_burst: check_one_second(105_000_605, Ipfix);
     known_issue_one_second_is_blocked_though_an_uneven_scan_looks_like_a_step: check_burst(106_004_587) => "blocked at None";
+    known_issue_one_second_is_blocked_though_a_netflow_step_stretches_it: check_one_second(90_000_296) => "blocked at None";
     a_small_step_ahead_is_no_late_turn: check_one_second(32_000_126, Sflow);
     a_burst_as_an_agent_begins_is_blocked: check_one_second(50_002_217);
     a_new_caches_first_round_hides_no_burst: check_one_second(50_001_759);
@@ -73,6 +74,8 @@ replay! {
     a_delay_that_a_step_takes_into_the_offset_keeps_its_doubt: check_disturbed_windows(104_007_579, Ipfix);
     a_step_that_passes_for_a_coarse_clocks_drift_spoils_windows: check_disturbed_windows(104_009_628, Ipfix);
     a_fall_in_a_doubt_spoils_windows_until_it_is_made_up: check_disturbed_windows(107_006_496, Ipfix);
+    known_issue_complete_windows_are_right_108001397: check_disturbed_windows(108_001_397, Ipfix) => "was placed at";
+    known_issue_complete_windows_are_right_108002226: check_disturbed_windows(108_002_226, Ipfix) => "was placed at";
     a_step_back_in_a_stall_leaves_earlier_windows_right: check_disturbed_windows(50_010_643);
     a_step_in_a_backlog_spoils_all_of_its_windows: check_disturbed_windows(51_005_397);
     a_rise_that_is_followed_in_parts_spoils_windows: check_disturbed_windows(51_008_717);
