@@ -48,6 +48,7 @@ the sketch. The files follow the data's path.
 - [Counting only what surely lies in a span](spans-under-slack.md)
 - [Detecting under overload](replicas-under-load.md)
 - [Admitting watches](admission.md)
+- [Proving a storm's victims from excerpts](excerpts.md)
 - [Blocking on half of the processor time](rations.md)
 - [Knowing that a window is complete, and catching up](completeness.md)
 - [A replica that is short of processor time](overload.md)

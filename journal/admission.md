@@ -43,7 +43,7 @@ Replicas also take the rule set as changes, where they had gone through all of i
 
 After the third step, 50,000 victims were blocked within 4.1 s, and other customers within 0.81 s. In the crowd, 9,000 victims were proved in three seconds, and then a thousand a second, since each had
 over a thousand sums by then. One credit's worth took two seconds to file. So the credit now shrinks with the sums that watches have lately brought.
-That bounds the queue, but not a victim's cost. The next step is a backfill that stops a second after its target became warm. It needs the collectors to tell every replica of the hole that it leaves.
+That bounds the queue, but not a victim's cost. The next step is a backfill that stops a second after its target became warm. It needs the collectors to tell every replica of the hole that it leaves. [Excerpts](excerpts.md) came of that.
 
 ## What it costs
 

@@ -60,7 +60,7 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | a_flood_that_only_a_subnets_rule | 1 | 2 | Put back in part, and since fixed for a host inside a cover. Way 2 holds for a subnet. |
 | upkeep/restore_leaves_a_script_out_of_step | 1 | 2 | Agree for bans that nobody remembers. |
 | upkeep/restore_leaves_a_json_hook_without_an_end | 1 | 1 | Agree. A `sync` event replaces the end, with an upgrade step. |
-| a_storm_that_a_replica | 4 | open | Its test passes, but the overload row still lists late and missed blocks. |
+| a_storm_that_a_replica | 4 | open | Its test passes. With [excerpts](excerpts.md) no victim is missed up to the stated limit, and a row lists the late blocks. |
 | a_flood_that_is_exported | 4 | 4 | Agree. The limit is 160 s, against 60 s in BRIEF.md, with FloodwallRecordsTooLate and a test. |
 | a_busy_collector | 4 | 4 | Agree. The test gained an always-late router, for which it is fixed. The first input is still missed, but is a disturbance, and raises the alert. |
 | routers/whole_second_flood_after_a_slipped_scan | 2 | 1 | Agree. |

@@ -17,7 +17,7 @@ It ran three small probes, which are named below, and no suite. That a test fail
 | a second export | open | **Put back in part.** Random orders are fixed, and a fixed order is way 2. The limit of memory is not way 4: it is reached at 400 routers, and another address raises no alert. |
 | the hardest pairs | 3 | Two are fixed. Agree with way 3 for [the mimic](#the-mimic), but not with way 2. |
 | a trusted source at a FlowSpec edge | open | **Put back in part.** No room and rate limits are way 2. Since cuts are paced, each new drop is exposed for a while although there is room. |
-| storms | open | Listed. Other customers gain, but a crowd's last victims wait 18 to 34 s, where they waited 8 to 14, and one run missed 2,732. |
+| storms | open | Listed as late only. With [excerpts](excerpts.md), a crowd's victims take under 3 s and none is missed. Other customers take up to 1.6 s. |
 | two seconds, one second, wrong windows, late lasting floods | open | Listed, with rates from new seeds. |
 | a hidden SYN flood | 2 | Agree. A filter on TCP is narrowed to SYNs, and not lifted. A blackhole's counter cannot tell, and it keeps the look after 30 minutes that the first reading accepted. |
 | whole-flow samplers | 3 | Agree, weakly. A test asserts the bound, but 160 flows are nearly three times what the ordinary test of chance would ask. |

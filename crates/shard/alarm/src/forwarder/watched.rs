@@ -125,3 +125,28 @@ impl Watched {
         self.wanted.keys().copied()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sibling_agrees_to_an_excerpts_totals_only_until_it_watches_the_host_or_reconnects() {
+        let (host, names): (IpNet, [NodeName; 2]) =
+            ("192.0.2.1/32".parse().unwrap(), ["a".into(), "b".into()]);
+        let (start, all) = (vec![(host, Time(0))], vec![(host, ClassSet::ALL)]);
+        let exact = Watch { start, ..Watch::default() };
+        for objection in [exact.clone(), Watch { replaces: true, ..Watch::default() }] {
+            let mut watched = Watched::default();
+            watched.handle(&names[1], &Watch::default());
+            watched.handle(
+                &names[0],
+                &Watch { totalled: all.clone(), totalled_past: all.clone(), ..exact.clone() },
+            );
+            assert_eq!(watched.totalled(host, names.iter()), ClassSet::ALL);
+            watched.retotalled.clear();
+            watched.handle(&names[1], &objection);
+            assert!(watched.retotalled.contains(&host) && watched.totalled(host, names.iter()).is_empty());
+        }
+    }
+}

@@ -79,3 +79,18 @@ fn victims_that_bring_more_sums_are_admitted_fewer_at_a_time() {
     let admitted = waiting - shard.detector.waiting();
     assert!((200..800).contains(&admitted), "{admitted} of {waiting}");
 }
+
+/// A replica on a busy machine takes about as long over each round of watches as they travel here.
+#[test]
+#[should_panic(expected = "are late")]
+fn known_issue_a_slow_replica_proves_every_victim_of_a_large_storm_within_three_seconds() {
+    let mut shard = Shard::with_collectors(vec![row("10.0.0.0/8", [20, 1 << 20, 1 << 30])], 1);
+    (shard.watch_ms, shard.commits) = (vec![600], false);
+    shard.send(&hosts("10.1.0.0/17")[..20_000], Udp, 20_000 * 5, 0..600);
+    shard.samples.iter_mut().for_each(|(_, sample)| sample.packets = 30);
+    shard.play_until(3200);
+    let in_time = proved(&shard);
+    shard.play_until(7000);
+    assert!(proved(&shard) == 20_000 && shard.detector.take_overdue() > 0);
+    assert!(in_time == 20_000, "{} are late", 20_000 - in_time);
+}
