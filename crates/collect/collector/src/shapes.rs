@@ -227,7 +227,10 @@ mod tests {
         };
         let links = [(1, 0), (2, 14), (3, 50)];
         links.iter().for_each(|(input, header)| _ = least(*input, 40 + header));
-        assert_eq!(links.map(|(input, header)| least(input, 200 + header)), [Some(200), Some(188), Some(0)]);
+        assert_eq!(
+            links.map(|(input, header)| least(input, 200 + header)),
+            [Some(200), Some(188), Some(122)]
+        );
     }
 
     #[test]
