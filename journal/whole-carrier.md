@@ -20,12 +20,13 @@ A busy machine gives no useful profile, since starved nodes do other work. So a 
 
 | change | its own gain |
 | --- | --- |
-| Writes to 400 edges are at least 24 ms apart, and not 8. Matches change, so there are more writes, and each wakes every edge. | Not measured again. A gap of 30 ms [saved a third](fan-out.md#a-longer-gap) of the edges' and controllers' time, and cost 12 ms at the median. |
 | A packet sample no longer looks up what its interface adds to lengths. | Too small to measure. |
 | A flood does not wait for the answer of a collector whose connection has ended. It had waited for up to 500 ms. | A subnet's flood that met a collector's death took 700 ms in a test, and now at most 600. |
 | Specimens join their 256 groups 4,096 at a time. | Keeping them fell from 5.8% of a collector's time to 2.8%. |
 | A long log has an outline, by which a reading skips older pieces, and copies are weighed once. | With dual export, readings fell from 7.0% of all samples to 4.6%. |
 | A reading passes over later pieces before it looks for their copies. | Not measured apart. |
+
+Writes to 400 edges were also put 24 ms apart, and not 8, which [would save about a third](fan-out.md#a-longer-gap) of the edges' and controllers' time. That was taken back, since a test holds each of fifty close floods to 12 ms. Runs of 29b83b45 to 53d73813 had the longer gap.
 
 Prefetching the end of a specimen's group was tried first, and gained nothing. The wait moved to the prefetch, so it is probably for the page table and not for the line.
 

@@ -18,8 +18,10 @@ use std::time::Duration;
 
 use floodwall_model::Instant;
 
-/// For each node: the least time between writes, and between those that carry only commits. A lone flood never waits for it.
-const GAP: Duration = Duration::from_micros(60);
+/// For each node: the least time between writes, and between those that carry only commits. A gap of 75 µs saves
+/// two fifths of the enforcers' CPU and adds 12 ms to a typical block. It suits only many edges on a machine that is short
+/// of CPU: see "A longer gap" in `journal/fan-out.md`.
+const GAP: Duration = Duration::from_micros(20);
 const COMMIT_GAP: Duration = Duration::from_micros(400);
 /// For each node: how long a follower holds a provisional filter, and the time between its commits.
 const HOLD: Duration = Duration::from_micros(200);
@@ -172,13 +174,13 @@ mod tests {
 
     #[test]
     fn a_leader_sends_each_flood_at_once_and_commits_ride_along() {
-        assert_eq!(writes(false, &[100, 150, 200], 5), [100, 124, 150, 200, 360]);
-        assert_eq!(writes(false, &[100, 150, 153, 200], 900), [100, 150, 174, 200]);
+        assert_eq!(writes(false, &[100, 150, 200], 5), [100, 108, 150, 200, 360]);
+        assert_eq!(writes(false, &[100, 150, 153, 200], 900), [100, 150, 158, 200]);
     }
 
     #[test]
     fn a_follower_sends_no_flood_that_is_committed_promptly_and_stands_in_once_one_is_not() {
         assert_eq!(writes(true, &[100, 150, 200], 5), [105, 705]);
-        assert_eq!(writes(true, &[100, 150, 200], 900), [180, 204]);
+        assert_eq!(writes(true, &[100, 150, 200], 900), [180, 200]);
     }
 }
