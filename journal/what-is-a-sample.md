@@ -65,4 +65,5 @@ packet leaves room for more than 26 bytes. That bounds only the interface with t
 
 Headers belong to a link, so the bound is now kept for each input interface. Letting one packet with no header clear the whole stream would be cheaper, but a tunnel has none where the same router's Ethernet has.
 A first form learned record by record, and a flood at 100 times its limit then kept all of UDP, so a datagram's short packets bound all of its records.
-The price is a lookup for each flow record, which was not measured, and a match with no least length on an interface that has had no short packet. Two depths on one interface send the same records as one depth and longer packets.
+The price is a lookup for each flow record, which was not measured, and a match that reaches 128 bytes lower on an interface that has had no short packet. With no least length there, a flood of long packets had cost a service all of its short ones.
+Two depths on one interface, or one of over 128 bytes, send the same records as longer packets.

@@ -8,7 +8,7 @@ use floodwall_flow::Format;
 use crate::detector::Evidence;
 use crate::mix::Dice;
 use crate::rig::{Rig, Router, noise};
-use crate::wire::{Head, Item, encode};
+use crate::wire::{Head, Item};
 
 /// Packets are sampled on this grid.
 const TICK: i64 = 5;
@@ -142,7 +142,7 @@ impl Cache {
                     let items: Vec<_> = batch.iter().map(number).collect();
                     let head = Head { unix_ms: wall, uptime_ms: uptime as u32, ..router.head };
                     let copies = 1 + usize::from(dice.roll(0..100) < self.doubled);
-                    queued.extend(vec![encode(self.format, &head, &items); copies]);
+                    queued.extend(vec![router.write(head, &items, arrival); copies]);
                     router.count_sent(items.len() as u32);
                 }
             }
@@ -151,6 +151,7 @@ impl Cache {
             }
             rig.run_to(now + 1);
         }
+        rig.routers.push(router);
         Export { rig, truth }
     }
 

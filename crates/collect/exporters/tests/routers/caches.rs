@@ -5,8 +5,9 @@ use floodwall_flow::Format;
 use crate::cache::{Cache, Export};
 use crate::detector::{blocked_at, crossed_at, evidence};
 use crate::mix::Dice;
-use crate::mixes::for_each_seed;
+use crate::mixes::{for_each_seed, play_all};
 use crate::rig::{Rig, Router, START, noise};
+use crate::twin::is_owed;
 use crate::wire::{Head, Item, encode};
 
 /// The first records of every cache have come by then, and its router has warmed up.
@@ -124,6 +125,41 @@ pub(crate) fn check_cache_that_steps(dice: &mut Dice) -> Result<(), String> {
     at.map_or(Ok(()), |at| Err(format!("blocked at {at}: {cache:?}")))
 }
 
+/// Returns whether three quarters of a limit have crossed it, as their twin's flood must.
+fn play_step_behind_uneven_scans(dice: &mut Dice) -> Result<bool, String> {
+    let (format, step) = (Format::Ipfix, (WARM + dice.roll(0..5_000), -dice.roll(350..1_500)));
+    let cache =
+        Cache { format, active: 1_000, idle: 1_000, scan: 1_000, jitter: 800, step, ..Cache::draw(dice) };
+    let rig = cache.run(dice, step.0 + 15_000, |_| 200).rig;
+    let crosses = |flows| crossed_at(flows, 200.0 / 0.75);
+    let Some(at) = crosses(evidence(&rig)) else { return Ok(false) };
+    let is_twins = is_owed(&rig.routers[0].sent, cache.scan + cache.jitter, at, crosses);
+    if is_twins { Ok(true) } else { Err(format!("blocked at {at}: {cache:?}")) }
+}
+
+pub(crate) fn check_uneven_step(dice: &mut Dice) -> Result<(), String> {
+    play_step_behind_uneven_scans(dice).map(drop)
+}
+
+/// It also fails where the twin is owed the block, and so counts those.
+pub(crate) fn check_uneven_step_with_no_twin(dice: &mut Dice) -> Result<(), String> {
+    if play_step_behind_uneven_scans(dice)? { Err("blocked as its twin".into()) } else { Ok(()) }
+}
+
+#[test]
+fn a_step_back_that_uneven_scans_hide_sends_a_steady_caches_flood_which_is_blocked() {
+    let seeds = Vec::from_iter(130_000_000..130_000_040);
+    let blocks = play_all(&seeds, |seed| play_step_behind_uneven_scans(&mut Dice::new(seed)).unwrap());
+    assert!(blocks.contains(&true));
+}
+
+#[test]
+#[should_panic(expected = "7 failed")]
+fn known_issue_three_quarters_in_one_flow_is_not_blocked_behind_uneven_scans() {
+    let seeds = [46, 86, 100, 204, 278, 374, 491].map(|seed| 130_000_000 + seed);
+    for_each_seed(seeds.into_iter(), check_uneven_step);
+}
+
 #[test]
 fn a_step_back_that_an_uneven_scan_shows_just_after_its_flows_blocks_nobody() {
     for (at, is_one_flow) in (23_100..24_000).step_by(200).flat_map(|at| [(at, false), (at, true)]) {
@@ -224,8 +260,9 @@ fn a_caches_first_fresh_flow_is_no_step_ahead_and_is_blocked_at_once() {
 
 /// A cache that is scanned at 995 ms into each second of its clock. It sends, in no order, the flows that are `due`,
 /// and another host's that has waited for an idle timeout of 15 s.
-fn scanned_each_second(due: impl Fn(i64) -> Vec<i64>) -> Vec<(i64, Vec<u8>)> {
-    let (mut router, mut sent) = (Router::new(Format::Ipfix), Vec::new());
+fn scanned_each_second(format: Format, due: impl Fn(i64) -> Vec<i64>) -> Vec<(i64, Vec<u8>)> {
+    let (mut router, mut sent) = (Router::new(format), Vec::new());
+    let zero = if format == Format::Ipfix { START } else { router.uptime };
     for now in (2_995..25_000).step_by(1_000) {
         let (mut ends, idle) = (due(now), now - 15_000);
         ends.push(idle);
@@ -234,9 +271,10 @@ fn scanned_each_second(due: impl Fn(i64) -> Vec<i64>) -> Vec<(i64, Vec<u8>)> {
             let item =
                 |end| Item { number: 0, start: end, end, input: 1, egress: false, host: 0, packets: 1 };
             let items = Vec::from_iter(
-                batch.iter().map(|end| Item { host: u64::from(*end == idle), ..item(START + end) }),
+                batch.iter().map(|end| Item { host: u64::from(*end == idle), ..item(zero + end) }),
             );
-            sent.push((now, encode(Format::Ipfix, &Head { unix_ms: START + now, ..router.head }, &items)));
+            let head = Head { unix_ms: START + now, uptime_ms: (router.uptime + now) as u32, ..router.head };
+            sent.push((now, encode(format, &head, &items)));
             router.count_sent(batch.len() as u32);
         }
     }
@@ -247,12 +285,13 @@ fn scanned_each_second(due: impl Fn(i64) -> Vec<i64>) -> Vec<(i64, Vec<u8>)> {
 fn a_step_back_that_a_scans_header_hides_sends_a_steady_caches_burst_which_is_blocked() {
     let clock = |time: i64| time - if time < 13_995 { 0 } else { 995 };
     assert!((2_995..25_000).step_by(1_000).all(|scan| clock(scan) / 1_000 == scan / 1_000));
-    let innocent = scanned_each_second(|now| (now - 1_000..now).step_by(5).map(clock).collect());
+    let innocent =
+        scanned_each_second(Format::Ipfix, |now| (now - 1_000..now).step_by(5).map(clock).collect());
 
     // The traffic doubles. Its new flows, and all later ones, stay in the cache for 995 ms more.
     let usual = (0..25_000).step_by(5).map(|end| (end, if end < 13_995 { 0 } else { 995 }));
     let flows = usual.chain((13_000..13_995).step_by(5).map(|end| (end, 995)));
-    let burst = scanned_each_second(|now| {
+    let burst = scanned_each_second(Format::Ipfix, |now| {
         flows
             .clone()
             .filter(|(end, held)| (now - 1_000..now).contains(&(end + held)))
@@ -264,6 +303,32 @@ fn a_step_back_that_a_scans_header_hides_sends_a_steady_caches_burst_which_is_bl
     let (mut rig, source) = (Rig::new([]), Router::new(Format::Ipfix).source);
     burst.into_iter().for_each(|(at, payload)| rig.run_to(at).inject(source, payload));
     assert!(blocked_at(evidence(rig.run_to(30_000)), 200.0 / 0.75).is_some_and(|at| at <= 14_995 + 3_000));
+}
+
+#[test]
+fn netflow_steps_that_cancel_between_headers_send_a_steady_caches_burst_which_is_blocked() {
+    let clock = |time: i64| match time {
+        11_995..12_495 => time + 500,
+        13_495..13_995 => time - 500,
+        _ => time,
+    };
+    // The traffic pauses, doubles for a second, and pauses again.
+    let flows = |time: i64| match time {
+        11_995..12_495 | 13_495..13_995 => vec![],
+        12_495..13_495 => vec![time; 2],
+        _ => vec![time],
+    };
+    for format in [Format::NetflowV5, Format::NetflowV9] {
+        let second = |now: i64| (now - 1_000..now).step_by(5);
+        let burst = scanned_each_second(format, |now| second(now).flat_map(flows).collect());
+        assert!(scanned_each_second(format, |now| second(now).map(clock).collect()) == burst);
+
+        let (mut rig, source) = (Rig::new([]), Router::new(format).source);
+        burst.into_iter().for_each(|(at, payload)| rig.run_to(at).inject(source, payload));
+        assert!(
+            blocked_at(evidence(rig.run_to(30_000)), 200.0 / 0.75).is_some_and(|at| at <= 13_995 + 3_000)
+        );
+    }
 }
 
 #[test]

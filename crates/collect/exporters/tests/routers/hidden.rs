@@ -95,11 +95,10 @@ impl Twin {
         self.silences.iter().filter(|it| it.start < to && from < self.doubted(it).end).all(|silence| {
             let paces =
                 [250, 1_000, 2_000, 4_000, 20_000].map(|ms| self.pace(silence.start - ms..silence.start));
-            let is_inside = from <= silence.start && silence.end < to && silence.end - silence.start <= 250;
             let resumed = from.max(silence.end);
             let is_made_up = |pace: f64| silence.end <= from && self.pace(silence.start..from) >= 0.9 * pace;
             let is_usual = |pace: f64| states_its_doubt && self.pace(resumed..resumed + 1_000) <= 1.25 * pace;
-            is_inside || paces.into_iter().any(|pace| is_made_up(pace) || is_usual(pace))
+            paces.into_iter().any(|pace| is_made_up(pace) || is_usual(pace))
         })
     }
 }

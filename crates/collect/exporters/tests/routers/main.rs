@@ -9,6 +9,7 @@ mod cards;
 mod clocks;
 mod detector;
 mod doubts;
+mod frozen;
 mod hidden;
 mod lag;
 mod lengths;

@@ -6,8 +6,8 @@ use crate::agents::check_flood_after_flood;
 use crate::caches::{check_burst, check_cache_that_steps, check_steady_cache, check_steady_records};
 use crate::mix::Dice;
 use crate::mixes::{
-    check_any_one_second, check_disturbed_windows, check_lasting_when_disturbed, check_one_second,
-    check_prompt_detection, check_steady_windows, check_three_quarters, check_two_seconds,
+    check_any_one_second, check_disturbed_windows, check_lasting_when_disturbed, check_nine_tenths,
+    check_one_second, check_prompt_detection, check_steady_windows, check_three_quarters, check_two_seconds,
 };
 use crate::worlds::check_in_any_trouble;
 
@@ -143,4 +143,13 @@ replay! {
     two_seconds_are_blocked_53000050: check_two_seconds(53_000_050, Ipfix);
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);
+    known_issue_nine_tenths_is_not_blocked_after_an_agents_steady_step: check_nine_tenths(90_015_718) => "blocked at";
+    known_issue_two_seconds_are_blocked_in_a_delay_after_a_stall: check_two_seconds(17_212) => "blocked at None";
+    known_issue_two_seconds_are_blocked_behind_a_starved_router: check_in_any_trouble(90_010_860) => "MissedFrom100";
+    known_issue_an_agents_burst_is_blocked_in_its_first_second: check_one_second(90_015_346) => "blocked at None";
+    known_issue_an_agents_flood_is_blocked_in_delayed_turns: check_in_any_trouble(14_667) => "MissedAt20";
+    known_issue_complete_windows_are_right_7469: check_disturbed_windows(7_469) => "was placed at";
+    known_issue_complete_windows_are_right_6820: check_in_any_trouble(6_820) => "(Window,";
+    known_issue_prompt_sflow_leaves_windows_right_after_two_stalls: check_disturbed_windows(90_019_620) => "was placed at";
+    known_issue_prompt_sflow_leaves_windows_right_in_a_thin_streams_delay: check_in_any_trouble(19_831) => "(Window,";
 }

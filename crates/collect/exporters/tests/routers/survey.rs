@@ -35,6 +35,8 @@ const OTHERS: &[Check] = &[
     ("stretched_burst", mixes::check_any_one_second),
     ("cache_burst", caches::check_burst),
     ("cache_steps", caches::check_cache_that_steps),
+    ("uneven_steps", caches::check_uneven_step),
+    ("uneven_steps_with_no_twin", caches::check_uneven_step_with_no_twin),
     ("cache_nine_tenths", caches::check_steady_cache),
     ("cache_records", caches::check_steady_records),
     ("prompt", mixes::check_prompt_detection),

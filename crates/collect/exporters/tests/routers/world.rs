@@ -157,8 +157,7 @@ impl World {
             if self.kind == Kind::Turns { self.grain + pause } else { STEADY + self.jitter + 2 * pause };
         let ahead =
             self.of(&[Trouble::Step]).filter(|step| step.at <= sent && (0..=3_000).contains(&step.size));
-        let small = self.of(&[Trouble::Delay]).filter(|it| it.at <= sent && it.size <= blur);
-        let (delay, blur) = (self.arrival(sent) - sent, blur.max(small.map(|it| it.size).sum()));
+        let delay = self.arrival(sent) - sent;
         if self.grain > 1 && delay <= blur + ahead.map(|step| step.size).sum::<i64>() { delay } else { 0 }
     }
 

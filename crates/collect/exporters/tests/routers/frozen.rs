@@ -1,0 +1,81 @@
+//! An sFlow agent whose uptime stands still in a stall, and whose backlog then meets a queue on its path.
+//!
+//! Its *twin* never stalls. The backlog is that one's traffic, and its path has become slower by the stall's length.
+
+use floodwall_flow::Format;
+
+use crate::detector::{blocked_at, evidence};
+use crate::rig::{Rig, Router};
+use crate::wire::{Head, Item, encode};
+
+const STALL: i64 = 10_300;
+const TURN: i64 = 20;
+/// The victim's samples in a turn, which are three quarters of its limit.
+const USUAL: i64 = 4;
+const WORTH: f64 = 200.0 / 0.75;
+
+type Export = Vec<(i64, Vec<u8>)>;
+
+/// Each turn is its uptime, its arrival and its number of samples.
+fn export(turns: impl Iterator<Item = (i64, i64, i64)>) -> Export {
+    let (mut router, mut numbers) = (Router::new(Format::Sflow), 0..);
+    let write = |(uptime, arrived, samples): (i64, i64, i64)| {
+        let item = |number| Item { number, start: 0, end: 0, input: 1, egress: false, host: 0, packets: 1 };
+        let items = Vec::from_iter(numbers.by_ref().take(samples as usize).map(item));
+        let head = Head { uptime_ms: (router.uptime + uptime) as u32, ..router.head };
+        router.count_sent(samples as u32);
+        (arrived, encode(Format::Sflow, &head, &items))
+    };
+    turns.map(write).collect()
+}
+
+/// The path holds its datagrams for a second `from` a moment, and then sends them on a quarter faster than they come.
+fn queued(sent: i64, from: i64) -> i64 {
+    if sent < from { sent } else { sent.max(from + 1_000 + (sent - from) * 4 / 5) }
+}
+
+/// It catches up at `speed` times its usual pace.
+fn stalled(length: i64, speed: i64) -> Export {
+    let mut waiting = 0;
+    export((500..25_000 + length).step_by(TURN as usize).filter_map(|now| {
+        waiting += USUAL;
+        (!(STALL..STALL + length).contains(&now)).then(|| {
+            let samples = waiting.min(USUAL * speed);
+            waiting -= samples;
+            (if now < STALL { now } else { now - length }, queued(now, STALL + length), samples)
+        })
+    }))
+}
+
+/// Its traffic rises to so many `times` the usual for `length`.
+fn flooded(times: i64, length: i64, delay: i64) -> Export {
+    export((500..25_000).step_by(TURN as usize).map(|now| {
+        let samples = USUAL * if (STALL..STALL + length).contains(&now) { times } else { 1 };
+        (now, queued(now, STALL) + if now < STALL { 0 } else { delay }, samples)
+    }))
+}
+
+fn block_of(export: Export) -> Option<i64> {
+    let (mut rig, source) = (Rig::new([]), Router::new(Format::Sflow).source);
+    export.into_iter().for_each(|(at, payload)| rig.run_to(at).inject(source, payload));
+    blocked_at(evidence(rig.run_to(32_000)), WORTH)
+}
+
+#[test]
+fn a_long_stall_whose_uptime_stands_still_as_a_path_drains_equals_a_delayed_flood_which_is_blocked() {
+    let flood = flooded(3, 2_000, 4_000);
+    assert!(stalled(4_000, 3) == flood);
+    let due = queued(STALL + 2_000, STALL) + 4_000 + 3_000;
+    assert!(block_of(flood).is_some_and(|at| at <= due));
+}
+
+/// Their twins have bursts in a disturbance, which are too short or too weak to be owed so early a block.
+#[test]
+#[should_panic(expected = "18 were blocked")]
+fn known_issue_an_uptime_that_stands_still_as_a_path_drains_blocks_nobody() {
+    let lengths = [300, 500, 700, 1_000, 1_500, 2_000, 3_000];
+    let stalls = lengths.into_iter().flat_map(|length| [2, 3, 4].map(|speed| (length, speed)));
+    let blocked =
+        Vec::from_iter(stalls.filter(|&(length, speed)| block_of(stalled(length, speed)).is_some()));
+    assert!(blocked.is_empty(), "{} were blocked: {blocked:?}", blocked.len());
+}
