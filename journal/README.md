@@ -28,6 +28,7 @@ the sketch. The files follow the data's path.
 - [An sFlow agent's queue is unknown for as long as it was silent](unknown-queues.md)
 - [Which windows a fault spoils, and which bursts are believed](proved-moves.md)
 - [Crowded stamps, hindsight and uneven scans](crowded-stamps.md)
+- [The last survey of exporters, and the pairs that lacked a twin](last-survey.md)
 - [True time between nodes](true-time.md)
 - [Counting a router once when it exports to two collectors](dual-export.md)
 - [Declared routers, and the copies that no record shows](declared-routers.md)
@@ -85,6 +86,7 @@ the sketch. The files follow the data's path.
 - [What `installed` means, and moving an edge](installed.md)
 - [Filter, divert, blackhole](escalation.md)
 - [What careful blocks cost the main job](feature-cost.md)
+- [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
 - [Reading the customer file](customer-file.md)
 - [One source of configuration](plans.md)
 - [One prefix must not be one thread](placement.md)

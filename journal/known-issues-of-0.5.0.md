@@ -1,7 +1,7 @@
 # How each known issue of 0.5.0 ended
 
 An independent, model-run reading checked every row against the code, the tests and the manual at 8dfbf2f1. It ran nothing.
-A [second reading](known-issues-since-0.5.0.md) brought the open rows and the counts up to 2c9930cd, and did not check the others again.
+[Three later readings](known-issues-since-0.5.0.md) brought the open rows and the counts up to 0.6.0, and did not check the others again.
 The parts are stored state and edges (1), routers and detection (2), attacks and screens (3), and overload (4).
 
 A row may end in five ways. It is fixed (1), or two situations that need different answers cannot be told apart (2), or it is
@@ -10,9 +10,9 @@ several ways is counted under its weakest. The reading put eight rows back in th
 
 | | way 1 | 2 | 3 | 4 | 5 | open |
 | --- | --- | --- | --- | --- | --- | --- |
-| README rows (105) | 64 | 20 | 7 | 2 | 0 | 12 |
-| not shown by a test (15) | 7 | 0 | 0 | 0 | 5 | 3 |
-| later finds (30) | 22 | 2 | 2 | 0 | 0 | 4 |
+| README rows (105) | 64 | 20 | 8 | 3 | 0 | 10 |
+| not shown by a test (15) | 7 | 0 | 0 | 0 | 8 | 0 |
+| later finds (30) | 24 | 2 | 2 | 0 | 0 | 2 |
 
 ## The README's rows
 
@@ -31,15 +31,15 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | repeated_stalls, routers/repeated_stalls_block_a_steady_host | 2 | 1 | Agree. |
 | counters_just_before | 2 | 1 | Agree. |
 | routers/move_off_a_slow_path_blocks | 2 | 2 | Agree. It is fixed if the numbers carry on, and pairs.rs builds the rest. |
-| a_long_flow_with_no_times, flows_that_are_all | 2 | 2 | Agree. Both tests pass. Many long flows that expire in turn can still be blocked; see objection 11. |
-| a_copy_ | 2 | open | Listed, narrowed. Random orders and late copies are fixed. The quicker copy, few senders and a fixed order end by way 2. A copy beyond the replicas' memory is left. |
+| a_long_flow_with_no_times, flows_that_are_all | 2 | 2 | Agree. Both tests pass. Many long flows that expire in turn can still be blocked, as the manual says. |
+| a_copy_ | 2 | 4 | Agree, at the third reading. Random orders and copies up to five minutes late are fixed, and later ones raise an alert. The quicker copy, few senders and a fixed order end by way 2. |
 | three_quarters | 2 | open | Listed. |
-| a_step_that_whole_seconds | 2 | 2 | Agree, at the second reading. It is fixed, but for a step that no header shows, whose twin is built. |
+| a_step_that_whole_seconds | 2 | open | It is fixed, but for a step that no header shows, whose twin is built. Behind uneven scans, [some blocks have no twin](last-survey.md#pairs-that-lacked-a-twin), and those were put back. |
 | fifty_randomly_sampled, eight_randomly_sampled | 2 | 3 | Agree. At a worth of 20 the manual gives the rate, and rates.rs asserts it. |
 | floods_on_single_addresses | 2 | 2 | Agree. INTERFACE.md forbids a wait for an exporter that carried none of the target. |
 | a_site_that_is_cut_off | 1 | 1 | Agree. |
 | a_weak_flood_takes | 2 | 2 | Agree, at the second reading. A window now tells the classes apart. With none, the two floods have the same samples. |
-| detect/pulsing_tcp_is_taken | 2 | open | It had been called fixed and its script deleted, but the restored script was wrong (4 of 50). That passes now. Pulses over 4 s apart are listed. |
+| detect/pulsing_tcp_is_taken | 2 | 2 | Agree, at the fourth reading. Pulses under 200 ms are fixed. A longer one equals a vector, and is given back where the export shows its end. |
 | a_busy_collector_tells | 2 | 1 | Agree. |
 | ordinary_tcp | 3 | 2 | Agree. It is fixed where classes are counted. One posted counter cannot tell, and the rule is held. |
 | a_filter_that_the_leader_dismisses | 1 | 1 | Agree. |
@@ -64,13 +64,13 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | a_flood_that_is_exported | 4 | 4 | Agree. The limit is 160 s, against 60 s in BRIEF.md, with FloodwallRecordsTooLate and a test. |
 | a_busy_collector | 4 | 4 | Agree. The test gained an always-late router, for which it is fixed. The first input is still missed, but is a disturbance, and raises the alert. |
 | routers/whole_second_flood_after_a_slipped_scan | 2 | 1 | Agree. |
-| two_seconds_are_blocked | 2 | 1 | [Fixed for flow records](crowded-stamps.md), and not read independently. sFlow has a row of its own. |
+| two_seconds_are_blocked | 2 | open | Its seeds are [fixed](crowded-stamps.md), but [others fail](last-survey.md), so it was put back. |
 | one_second_is_blocked | 2 | open | [Four causes are fixed](proved-moves.md#bursts). A small step ahead that whole seconds hide was [put back](known-issues-since-0.5.0.md#the-stretched-burst). |
 | a_burst_of_one_second | 2 | 2 | Put back, since it had vanished while its test failed. The second reading accepts the safe side. |
 | routers/restart_between_turns_hides_a_flood | 2 | 1 | Agree. |
 | a_small_flood_is_evidence | 2 | 3 | Agree. Its test passes. A worth of 20 is owed only up to 300 ms of slack. |
 | swings_hide_no_flood | 2 | 3 | Agree. It is fixed from a worth of 100, and 20 is beyond the slack. |
-| routers/sfprobe_short_stall_hides_floods | 2 | 1 | Agree, on a replayed recording. CI leaves the script out. |
+| routers/sfprobe_short_stall_hides_floods | 2 | 3 | Agree. It is fixed, on a replayed recording, but for [floods that a starved pmacct stretches](unknown-queues.md#two-reports-about-pmacct). CI leaves the script out. |
 | routers/idle_agent_hides_short_floods | 2 | 3 | Agree. The bursts and the worth of 20 are beyond the slack, and a silent agent is not steady. |
 | detect/missed_turn_leaves_a_vector | 2 | 1 | Provisional. Its restored script showed no miss, but was unjudged twice. |
 | a_protocol_whose_rise | 2 | 1 | Agree. |
@@ -108,9 +108,9 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | a_killed_leader | 1 | 1 | Agree. |
 | history/inner_traffic_restarts_subnets_count | 3 | 1 | Agree. |
 | counts/history_refused_after_outage_with_one_replica_away | 1 | 2 | Agree. The disks are the same, and INTERFACE.md asks for a 503. |
-| a_starved_replica | 4 | open | Put back, since its test and row had been deleted while the behaviour stayed. Listed, with no test. |
+| a_starved_replica | 4 | open | Put back, since its test and row had been deleted while the behaviour stayed. Listed, with a test of its late minutes. |
 | windows_around_a_disturbance | 2 | open | Listed. |
-| a_steady_caches_records, windows_after_a_stream_thins | 2 | 1 | [Fixed](crowded-stamps.md), and not read independently. Slack from an uneven scan is listed with the missed bursts. |
+| a_steady_caches_records, windows_after_a_stream_thins | 2 | 1 | Agree, at the fourth reading. Its tests [pass](crowded-stamps.md), and are stricter. Slack from an uneven scan is listed with the missed bursts. |
 | detect/new_router_hides_floods | 2 | open | Listed. |
 | a_minute_is_saved_in_time | 1 | 1 | Put back, and since fixed. That widens the loss under clocks_that_run_ahead to steps of a few seconds. |
 | a_replica_that_was_down | 1 | 2 | Agree. The two histories are equal, and a saved minute may never change. |
@@ -141,7 +141,7 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | seeds 45002171 and 45004172 | 2 | 5 | Agree, weakly. They were only rerun, and the like seed 33000603 is listed. |
 | a saturated shard restarted | 4 | 5 | [Not reproduced](rations.md#three-reports-that-were-not-confirmed), after this reading. Its refused requests are listed. |
 | an aggregator died around a pause | 4 | 5 | [Not reproduced](rations.md#three-reports-that-were-not-confirmed), after this reading. |
-| a controller reached neither replica | 4 | open | It had left the README with no record of an attempt, and the second reading put it back. |
+| a controller reached neither replica | 4 | 5 | Put back at the second reading, and [not reproduced](rations.md#three-reports-that-were-not-confirmed) since. |
 | a minute 251 records short | 1 | 5 | Agree: 160 seeds. |
 
 ## The finds
@@ -173,8 +173,8 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | screens 14 | 3 | 1 | Agree. |
 | screens 15 | 3 | 1 | Agree. |
 | screens: smaller things | 3 | 1 | Agree. Some were only read. |
-| SCALE fault 1: dual export | 4 | open | It was redesigned in 0a7f1b0c, but no run that meets the target is recorded. |
-| SCALE fault 2: 50,000 rules | 4 | open | Unit tests pass. [Storms](storms.md) has the runs. |
+| SCALE fault 1: dual export | 4 | 1 | Agree. [Nine runs](../docs/performance.md#overload) have no late or missed flood. The goal of 50 ms over single export is met at the median, and missed at the 99th percentile. |
+| SCALE fault 2: 50,000 rules | 4 | 1 | Agree, on [one run](../docs/performance.md#overload). The controllers stay up, and other floods are blocked within a second. |
 | SCALE fault 4: a count too high | 4 | 3 | Agree. INTERFACE.md judges a disturbed stretch as a whole. It did not recur. |
 | SCALE section 3: floods at once | 4 | open | Listed. |
 | SCALE section 4: overload | 4 | open | Listed. |

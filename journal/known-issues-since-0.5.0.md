@@ -12,11 +12,11 @@ It ran three small probes, which are named below, and no suite. That a test fail
 | three quarters of a limit | open | Listed. The step that puts off a sorted scan is newly listed, but its test fails at d2fa5720 too. |
 | a starved agent's blocks | 2 | Narrowed then, and agreed [weakly](#the-starved-agent). It has [ended since](unknown-queues.md). |
 | a starved agent's windows | 2 | **Put back** then. It has [ended since](unknown-queues.md). |
-| a step back in a flow cache | 2 | Agree. New seeds gave 0 of 3,000. The twin of the step that no header shows was built after this reading. |
-| pulsing TCP | open | **Put back.** Over 20 phases, pulses 3 s apart were never taken, at 4.5 s they were 11 times, and at 5 to 7.5 s always. |
-| a second export | open | **Put back in part.** Random orders are fixed, and a fixed order is way 2. The limit of memory is not way 4: it is reached at 400 routers, and another address raises no alert. |
+| a step back in a flow cache | open | Agreed as way 2, since new seeds gave 0 of 3,000. [The fourth reading](#a-fourth-reading) put uneven scans back in part. |
+| pulsing TCP | 2 | **Put back** then, and it has ended since. Over 20 phases, pulses 3 s apart were never taken, at 4.5 s they were 11 times, and at 5 to 7.5 s always. |
+| a second export | 4 | **Put back in part** then, and it has ended since. Random orders are fixed, and a fixed order is way 2. The limit of memory is not way 4: it is reached at 400 routers, and another address raises no alert. |
 | the hardest pairs | 3 | Two are fixed. Agree with way 3 for [the mimic](#the-mimic), but not with way 2. |
-| a trusted source at a FlowSpec edge | open | **Put back in part.** No room and rate limits are way 2. Since cuts are paced, each new drop is exposed for a while although there is room. |
+| a trusted source at a FlowSpec edge | 2 | **Put back in part** then, and it has ended since. No room and rate limits are way 2. Since cuts are paced, each new drop is exposed for a while although there is room. |
 | storms | open | Listed as late only. With [excerpts](excerpts.md), a crowd's victims take under 3 s and none is missed. Other customers take up to 1.6 s. |
 | two seconds, one second, wrong windows, late lasting floods | open | Listed, with rates from new seeds. |
 | a hidden SYN flood | 2 | Agree. A filter on TCP is narrowed to SYNs, and not lifted. A blackhole's counter cannot tell, and it keeps the look after 30 minutes that the first reading accepted. |
@@ -24,7 +24,7 @@ It ran three small probes, which are named below, and no suite. That a test fail
 | a burst after a thin turn | 2 | Agree, [on other grounds](#the-thin-turn). |
 | no leader, and the choosing replica lost | 1 | Agree. Its test is unchanged. |
 | a router falls silent long after the flood | 1 | Agree. It stands for its peak share. |
-| over 26 bytes of link headers | open | **Put back in part.** It is fixed unless one stream mixes depths, which had been moved among the unshown. |
+| over 26 bytes of link headers | 2 | **Put back in part** then, and it has ended since. It is fixed unless one stream mixes depths, which had been moved among the unshown. |
 | an exchange of routes at a full edge | open | **Put back in part.** Narrowing is fixed, and a widening is way 2. The gap after an enforcer's restart was only in the journal. |
 | new matches leave one out | 1 | Agree for both seeds. The benchmark's leak of 260 ms was never traced, and a likely cause is mended. |
 | FastNetMon inside a cover | 1 | Agree. Past 16,384 hosts it is way 4. |
@@ -32,7 +32,7 @@ It ran three small probes, which are named below, and no suite. That a test fail
 | a header that is rounded up | 2 | Agree, and both kinds are built. A router that rounds down and has a wrong clock was right before, and now counts a second off, as the manual says. |
 | a split flood's peak; `preview`; `suggest` | 1 | Agree for all three. |
 | figures behind posted drops | 2 | Agree. The truth lies between their ends. A pulse shorter than two readings gives the same counters as an even flood, which no test builds. |
-| a steady cache's records | open | Listed, narrowed. |
+| a steady cache's records | 1 | Narrowed then, and it has ended since. |
 | a first filter leaves a little over the limit | open | Its seed is fixed, and the busy service is within its goal. Another seed is listed. |
 | a minute after a step ahead | 1 | Agree, [at a price](#the-minute-after-a-step-ahead). |
 | a lasting carpet takes a core | 1 | Agree. Its script is in CI again. |
@@ -107,7 +107,7 @@ Another independent, model-run reading judged the rows and tests that changed be
 | a restart at a full edge | 1 | Agree. The wider matches are [read from GoBGP](matches.md#an-edge-that-is-short-of-routes), and the test has eight cases for its one. |
 | a trusted source until a new drop is cut | 2 | Agree, weakly. It is fixed within 200 updates. That border is a choice, but [the pair](safe-routes.md#what-cannot-be-had-together) exists at any border, and the sparing route still goes first. |
 | a block behind the withdrawals of cuts | open | **Put back.** Its fix traded a late answer for a wrong one: when 18 drops were narrowed, their old routes stayed for up to 3 s and were not listed. Ends took the same path. The reader took that pacing out. |
-| pulsing TCP | open | Listed, narrowed. Pulses under 200 ms are fixed. |
+| pulsing TCP | 2 | Narrowed then, and it has ended since. Pulses under 200 ms are fixed. |
 | a late copy | 4 | Agree. Up to five minutes, a copy is found in 320 ms, and a new feed waits 500 ms. The alert beyond that is tested for each kind of clock. |
 | mixed link headers | 2 | Agree, weakly. Two interfaces are fixed. Two depths on one send the records of a router that counts IP bytes, as INTERFACE.md has it, and that side is held. The reader added the test and the manual's line, which were lacking. |
 | the understated mimic | 1 | Agree. Its test is unchanged. |
@@ -136,9 +136,49 @@ The two promises contradict each other only for a step near 99 ms, at a worth of
 | `check_starved` leaves windows out | As strict on blocks. Its windows have an open row, and must be judged again when that ends. |
 | `cancels.rs` excuses a block that a steady twin is owed | Justified, weakly. The twin may add a flow 50 ms after its header's time, which INTERFACE.md does not foresee. |
 
-## Rows that ended after the third reading
+## A fourth reading
 
-| row | way | how |
+A last independent, model-run reading judged the rows that changed between 918d83d2 and 53d73813, and the latest changes to tests. It ran [a survey of new seeds](last-survey.md), and built the twins that were lacking.
+
+| row | way | verdict |
 | --- | --- | --- |
-| pulsing TCP, for pulses of over 200 ms | 2 | Its twin is a vector, which the first filter must cover. It is [given back](sparing-the-usual.md#longer-pulses) once the export shows its end. |
-| a total's first rules | 3 | Their [bias is fixed](customer-totals.md#the-lucky-rows), and what is left is chance. |
+| pulsing TCP, for pulses of over 200 ms | 2 | Agree. Its twin is a vector, which the first filter must cover. It is [given back](sparing-the-usual.md#longer-pulses) once the export shows its end, but not by a rule with whole kinds or a rate limit. |
+| a total's first rules | 3 | Agree. Their [bias is fixed](customer-totals.md#the-lucky-rows), and a test holds what chance leaves to a second after its proof. |
+| a starved agent's blocks | 2 | Agree. Each is excused only by a twin that sends the same bytes. They are no rarer than before. |
+| a starved agent's windows | 2 | Agree, once the excuse for short silences had been taken out. |
+| three quarters behind a draining agent | open | **Put back.** A new seed is of the very kind that had left the row. |
+| wrong windows behind prompt agents | open | **Put back.** Seed 54029127 is way 3, but others fail. |
+| two seconds behind flow records | open | **Put back.** Its seed is fixed, but another fails. |
+| a steady cache's records | 1 | Agree. |
+| a step back behind uneven scans | open | **Put back in part.** Of 57 blocks, 50 have a twin. |
+| an uptime that stands still as a path drains | open | **Newly listed.** It had been made an exception with no test, and only a long stall has a twin that is owed the block. |
+| over 128 bytes of link headers | 2 | Agree, as for mixed depths. INTERFACE.md has flow records count IP bytes, so those are longer packets' records. The reader added the manual's line. |
+| storms | open | Listed as late. The misses are fixed up to 20,000 victims, and way 4 beyond. No run has shown the alert fire. |
+| half of the processor time | open | Listed, in three rows. |
+| seen: a flood missed in a pause of pmacct | 3 | Agree, weakly. The likely cause was recorded and is tested, but the first report's datagrams are gone. |
+| seen: seed 5034000037 | 3 | Agree. The window was partial, and may hold its neighbour's records. |
+| seen: blocks too wide under held replicas | 5 | Agree, on 27 runs. |
+| seen: a restart, a death and a lost connection | 5 | Agree, weakly. There were two runs, on a build from before the last changes. |
+| seen: benchmarks that did not end | 1 | Agree. The judge was slow. |
+| seen: 383 floods missed | open | **Put back.** It was [reproduced](whole-carrier.md#the-benchmarks-own-faults), and the row that was said to cover it spoke only of late blocks. |
+| two complete windows for one second | 1 | Agree. It was [found and mended](copies-under-faults.md) before it had a row, as were the next two. |
+| a reading at twice the truth | 1 | Agree. |
+| two routers taken for copies | 1 | Agree. |
+
+### The last changed tests
+
+| change | verdict |
+| --- | --- |
+| A silence of up to 250 ms inside a window leaves the twin's window undisturbed | **Not justified,** since that twin is disturbed and is owed no complete window. It was taken out, and no listed seed needed it. |
+| Delays that whole seconds hide may add up | **Not justified,** since their sum shows and has no twin. It was taken out, and no listed seed needed it. |
+| An agent that sends only counters for two turns gets its twin's block | Justified. The twin is built for each run, and it is the first pair in the guarantees. |
+| A prompt agent gets its twin's windows until a silence shows | Justified. That twin is steady. |
+| A window may be off by 50 ms more than its precision, which need only cover a sample's way to the edge | Justified by INTERFACE.md. |
+| Worlds excuse a block that the steady IPFIX twin is owed | Justified. Its datagrams are compared up to that block's deadline. Its past is that of the faulty router, until 5 s before the traffic that counts. |
+| A collector's hole may end 150 ms before a period's start, or 15 ms after | Less strict, and justified. Holes are shorter, and the 555 ms that all collectors share just prove twice a limit. |
+| A rationed replica's test has staler alarms, and no thinning of its own | As strict. |
+| Two tests of storms begin 200 and 240 ms sooner | As strict. Victims still wait, and the deadlines are as long. |
+| The benchmark lists a storm's rules sooner | As strict. |
+
+The other changes to `guarantees.md` since 0.5.0 are INTERFACE.md's own limits on slack, or were agreed by the earlier readings. Two pairs outside its table have no test of equal bytes, since the field that would differ is not exported.
+They are whole flows whose sampling is not announced, and long flows with no start that expire in turn.
