@@ -25,7 +25,7 @@ It ran three small probes, which are named below, and no suite. That a test fail
 | no leader, and the choosing replica lost | 1 | Agree. Its test is unchanged. |
 | a router falls silent long after the flood | 1 | Agree. It stands for its peak share. |
 | over 26 bytes of link headers | 2 | **Put back in part** then, and it has ended since. It is fixed unless one stream mixes depths, which had been moved among the unshown. |
-| an exchange of routes at a full edge | open | **Put back in part.** Narrowing is fixed, and a widening is way 2. The gap after an enforcer's restart was only in the journal. |
+| an exchange of routes at a full edge | 2 | **Put back in part** then, and it has ended since. Narrowing is fixed, and a widening is way 2. The gap after an enforcer's restart was only in the journal. |
 | new matches leave one out | 1 | Agree for both seeds. The benchmark's leak of 260 ms was never traced, and a likely cause is mended. |
 | FastNetMon inside a cover | 1 | Agree. Past 16,384 hosts it is way 4. |
 | slack stays after an agent's stop | 3 | Agree. The misses that are left lie in a stop, or in the slack of a possible backlog. Recordings were replayed, and no cluster was run. |
@@ -33,7 +33,7 @@ It ran three small probes, which are named below, and no suite. That a test fail
 | a split flood's peak; `preview`; `suggest` | 1 | Agree for all three. |
 | figures behind posted drops | 2 | Agree. The truth lies between their ends. A pulse shorter than two readings gives the same counters as an even flood, which no test builds. |
 | a steady cache's records | 1 | Narrowed then, and it has ended since. |
-| a first filter leaves a little over the limit | open | Its seed is fixed, and the busy service is within its goal. Another seed is listed. |
+| a first filter leaves a little over the limit | 1 | Its seed is fixed, and the busy service is within its goal. Another seed was listed then, and has been fixed since. |
 | a minute after a step ahead | 1 | Agree, [at a price](#the-minute-after-a-step-ahead). |
 | a lasting carpet takes a core | 1 | Agree. Its script is in CI again. |
 
