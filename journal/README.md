@@ -117,6 +117,7 @@ the sketch. The files follow the data's path.
 - [Keeping the truth of 12 million records a second](simulated-traffic.md)
 - [A benchmark on the carrier's real traffic](benchmark.md)
 - [The seeded simulator, and what it found](simulator.md)
+- [The final seeds of 0.6.0, and why some failed](final-seeds-0.6.0.md)
 - [Stored files: damage, full disks and later versions](stored-files.md)
 - [One converter for what earlier releases stored](converter.md)
 - [A new maintainer's review](review.md)
