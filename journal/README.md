@@ -122,4 +122,5 @@ the sketch. The files follow the data's path.
 - [One converter for what earlier releases stored](converter.md)
 - [A new maintainer's review](review.md)
 - [Measurements of 0.3.0](measured-0.3.0.md)
+- [Measurements of 0.4.0](performance-0.4.0.md)
 - [A manual by tasks](manual.md)
