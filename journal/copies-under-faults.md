@@ -28,7 +28,7 @@ A collector and a replica came back within a second of each other, and a flood o
 A blocked flood travels as totals, which name no router. A replica drops a second copy's sums for the time in which it has asked for totals. But a collector sends totals once all replicas *in reach* have asked, and holds each for up to 1.5 s.
 So a replica that has just come back gets one collector's totals, which it never asked for, beside the other's sums.
 
-It now refuses a collector's totals for 1.5 s after each time that it connects. Those seconds are lower bounds there, and its siblings have them whole.
+It now refuses a collector's totals for 1.5 s after it connects, unless it knows that the collector has no copies. Without that exception, a cut of 3 s made a subnet's rule end 28 s late in `inner_traffic_restarts_subnets_count`, and with copies it still can. Those seconds are lower bounds there, and its siblings have them whole.
 
 The first guess was that the restarted replica had taken the two copies for different routers. Sixty-four plain restarts in four formats showed nothing. The fault showed, at 12% too much, only when both nodes were also out of reach for some seconds after their start,
 as the soak's had been while they waited for their plan. That is `a_collector_and_a_replica_that_return_together_double_no_reading`.

@@ -175,6 +175,10 @@ impl Copies {
         self.shared.get(&feed).into_iter().flat_map(|standing| standing.rivals.iter().copied())
     }
 
+    pub(super) fn has_any_at(&self, collector: CollectorId) -> bool {
+        self.shared.keys().any(|feed| feed.collector == collector)
+    }
+
     /// Whether a feed may be the second copy of one that is still heard. Specimens are too few to show which has more.
     pub(super) fn is_second(&self, feed: Feed) -> bool {
         let sent = |feed: Feed| self.feeds.get(&feed).and_then(|heard| heard.sent[0]);

@@ -79,8 +79,11 @@ impl Detector {
     }
 
     /// A collector has connected. Its first totals began without this replica's asking, so another's sums may have their records too.
+    /// If it has been heard before, the replica knows whether there are copies.
     pub fn handle_connected(&mut self, collector: CollectorId) {
-        self.spares.of(collector).unasked_until = None;
+        if self.tree.copies.has_any_at(collector) {
+            self.spares.of(collector).unasked_until = None;
+        }
     }
 
     /// A spare source may have had records of these seconds that the other copy lacks.
