@@ -65,6 +65,9 @@ So the held replicas had 27 to 42% of their need. Collectors had 48%. The hold h
 - They begin in the hold's first two seconds. A replica takes about a second to find that it is rationed, and then has the answers that it has begun and a backlog of whole alarms. A quicker test would also fire on a busy machine.
 - They begin just after the carpet, which seed 1 has within the hold. It takes tens of thousands of sums to prove, and one judgement reads them all. Sums by subnet for a wide watch would be the next step.
 
+**Old alarms no longer make a replica behind.** That test fired on a machine that was merely busy, so replicas with no traffic refused every question. `restore_deletes_minutes_by_old_retention` got only 503s with it, and none without it, side by side.
+It is kept as [a patch](../experiments/behind-by-old-alarms.patch). The table's last three steps had it.
+
 The checker's `overload` ran once, on the step before the last and on a busy machine. One flood of two seconds was missed, and several were late.
 
 New floods had been getting whole protocols meanwhile. With descriptions again, the mean collateral of a run fell from between 12 and 16% to between 1 and 3%.

@@ -176,9 +176,7 @@ impl Driver {
             let now = self.now();
             let (busy_for, is_wary) = (now.instant - idle_at, self.turns.was_lately_rationed(now.instant));
             let is_probing = busy_for >= TICK && !(is_wary && has_more);
-            // If the connections get too little time as well, alarms wait in the sockets and the inbox is empty.
-            let is_held_up = self.turns.is_kept_waiting(now.instant) && self.replica.is_late(now);
-            self.replica.set_behind(is_held_up || busy_for >= BEHIND[usize::from(is_wary)]);
+            self.replica.set_behind(busy_for >= BEHIND[usize::from(is_wary)]);
             tokio::select! {
                 biased;
                 input = self.uplink.next() => self.handle(input),
@@ -186,8 +184,7 @@ impl Driver {
                 () = tokio::task::yield_now(), if is_probing => idle_at = self.now().instant,
                 () = tokio::time::sleep(wait) => {}
             }
-            let woke_at = self.now().instant;
-            let is_rationed = self.turns.is_rationed(woke_at);
+            let is_rationed = self.turns.is_rationed(self.now().instant);
             self.replica.set_rationed(is_rationed);
             let is_drained =
                 self.drain(if is_rationed { RATIONED_TURN } else { (2 * worked).clamp(DRAIN[0], DRAIN[1]) });
@@ -212,7 +209,6 @@ impl Driver {
                 next_tick = now.instant + TICK;
             }
             worked = self.now().instant - drained_at;
-            self.turns.handle_busy(drained_at - woke_at + worked);
             // The archive shares this thread, and in a simulation so do the connections.
             if !is_drained {
                 tokio::task::yield_now().await;

@@ -15,8 +15,6 @@ const MEASURED_OVER: Duration = Duration::from_millis(200);
 const OWN_CORE: f64 = 0.75;
 /// With less than this, it is not merely waiting for its helpers, and they would have no more. That is believed for so long.
 const RATIONED: (f64, Duration) = (0.35, Duration::from_secs(3));
-/// The thread is kept waiting if it has work and no processor for this part of the time. That is believed for so long.
-const KEPT_WAITING: (f64, Duration) = (0.15, Duration::from_secs(1));
 /// A controller has turned to another replica by then.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
@@ -32,9 +30,6 @@ pub(crate) struct Turns<Q> {
     parts: [f64; 2],
     /// Whether it was behind at the end of each.
     were_behind: [bool; 2],
-    /// For how long it has had work in the present one.
-    busy: Duration,
-    kept_waiting_at: Option<Instant>,
     rationed_at: Option<Instant>,
     starved_at: Option<Instant>,
 }
@@ -48,8 +43,6 @@ impl<Q> Turns<Q> {
             measured_from: (now, worked),
             parts: [1.0; 2],
             were_behind: [false; 2],
-            busy: Duration::ZERO,
-            kept_waiting_at: None,
             rationed_at: None,
             starved_at,
         }
@@ -63,9 +56,6 @@ impl<Q> Turns<Q> {
             self.parts =
                 [self.measured_from.1.saturating_sub(before).div_duration_f64(now - from), self.parts[0]];
             self.were_behind = [is_behind, self.were_behind[0]];
-            if std::mem::take(&mut self.busy).div_duration_f64(now - from) - self.parts[0] >= KEPT_WAITING.0 {
-                self.kept_waiting_at = Some(now);
-            }
         }
         if is_behind && self.parts[0] < OWN_CORE {
             self.starved_at = Some(now);
@@ -73,15 +63,6 @@ impl<Q> Turns<Q> {
         if is_behind && (self.were_behind == [true; 2] || self.was_lately_rationed(now)) {
             self.rationed_at = self.parts.iter().all(|part| *part < RATIONED.0).then_some(now);
         }
-    }
-
-    /// The thread has taken so long over some work.
-    pub(crate) fn handle_busy(&mut self, took: Duration) {
-        self.busy += took;
-    }
-
-    pub(crate) fn is_kept_waiting(&self, now: Instant) -> bool {
-        self.kept_waiting_at.is_some_and(|at| now - at < KEPT_WAITING.1)
     }
 
     pub(crate) fn is_rationed(&self, now: Instant) -> bool {
@@ -160,17 +141,6 @@ mod tests {
         turns.handle_time(at(5000), true, || Duration::from_millis(6));
         turns.handle_time(at(5200), false, || Duration::from_millis(50));
         assert!(!turns.is_rationed(at(5200)));
-    }
-
-    #[test]
-    fn a_thread_is_kept_waiting_only_if_its_work_takes_longer_than_its_processor_time() {
-        let is_kept_waiting = |busy_ms| {
-            let mut turns = asked(0.0, false);
-            turns.handle_busy(Duration::from_millis(busy_ms));
-            turns.handle_time(at(700), false, || Duration::from_millis(10));
-            turns.is_kept_waiting(at(800))
-        };
-        assert_eq!([12, 80].map(is_kept_waiting), [false, true]);
     }
 
     #[test]

@@ -24,8 +24,6 @@ const WINDOWS_A_JOB: usize = 4;
 const SHORT_FOR: Duration = Duration::from_secs(2);
 /// Meanwhile it adds up one window this often.
 const SHORT_PACE: Duration = Duration::from_millis(500);
-/// A collector sends an alarm at least every 200 ms.
-const LATE_MS: i64 = 300;
 /// No collector sends anything for more seconds than this.
 const LONGEST_RATE: Epoch = 3600;
 
@@ -152,11 +150,6 @@ impl Replica {
     pub fn set_rationed(&mut self, is_rationed: bool) {
         self.is_rationed = is_rationed;
         self.detector.set_rationed(is_rationed);
-    }
-
-    /// Whether even the newest alarm has waited long.
-    pub(crate) fn is_late(&self, now: Now) -> bool {
-        self.detector.lag_ms(now.time) >= LATE_MS
     }
 
     pub(super) fn is_short_of_time(&self, now: Now) -> bool {
