@@ -10,11 +10,14 @@ cargo run --profile simulation -p floodwall-simulator -- SEED --log info
 
 | what fails | kind | seeds | cause |
 | --- | --- | --- | --- |
+| [A curve shows no drops before a lost report](#a-curve-shows-no-drops-before-a-lost-report) | wrong answer | 4010500307 | inferred |
+| [A second adds drops from the one before](#a-second-adds-drops-from-the-one-before) | wrong answer | 4010500278 | inferred |
 | [A mimic gets past its first matches](#a-mimic-gets-past-its-first-matches) | late block | 5000500029 | steps traced, reason inferred |
 | [A subnet's rule outlasts a cut](#a-subnets-rule-outlasts-a-cut) | late end | 4010500081 | inferred, in part |
 | [A controller on an old disk refuses a saved minute](#a-controller-on-an-old-disk-refuses-a-saved-minute) | late answer | 500085 | traced |
+| [A window waits for a collector that died twice](#a-window-waits-for-a-collector-that-died-twice) | late answer | 2000500128 | inferred |
 
-[`known_issues.rs`](../crates/testing/simulator/tests/known_issues.rs) runs seeds 5000500029, 4010500081 and 500085, and expects them to fail.
+[`known_issues.rs`](../crates/testing/simulator/tests/known_issues.rs) runs seeds 5000500029, 4010500081 and 500085, and expects them to fail. The other kinds have only their seeds.
 
 ## A mimic gets past its first matches
 
@@ -39,3 +42,22 @@ In seed 500085, one of five controllers is down. Another restarts at 70.117, on 
 
 **Traced.** It cannot hear from every other controller, and nothing proves its disk current, so it must [rejoin](rejoining.md) on a leader's word. With more than three controllers it waits 6 s before it asks, so that no forgotten vote can still count.
 It rejoins at 76.224, and has the plan at 76.390. The wait is deliberate, but reads share it, and the check does not allow so long. Nothing is lost, and no wrong count is given.
+
+## A window waits for a collector that died twice
+
+In seed 2000500128, a collector restarts on a slow disk, has its plans at 82.225, and loses power again at 85.249. Window 81 is still open at 86.729, which is 4.7 s after its end, where 4 s is promised.
+
+**Inferred.** The collector was still measuring its routers' clocks, and had not closed the window. A replica keeps a window open past its grace for a collector that waits for its exporters (`Lack::holds_open`), and takes it for dead only after 2 s of silence.
+
+## A curve shows no drops before a lost report
+
+In seed 4010500307, counters are posted 240 ms into each second. A pulse begins at 41.274 at one edge, whose enforcer dies at 42.886. The curve says that exactly nothing was dropped in second 41, where about 120,000 packets were. The rule stays in force.
+
+**Inferred.** Those drops were in the post of 42.240, and the enforcer died before it reported second 42. `Curve::dropped_in` looks at the next second only if that has early drops. It takes a second that was never reported for one that has none, and so keeps an upper end of zero.
+
+## A second adds drops from the one before
+
+In seed 4010500278, a host gets 40,000 TCP packets a second until 26.0, through an edge whose counters are posted 659 ms into each second. From then on it gets as many SYNs, through an edge that only exports.
+Its record says that exactly 52,000 packets were sent in second 26, although no span of a second had over 40,000.
+
+**Inferred.** The post of 26.659 holds the last third of second 25. `Second::least` adds those drops to the other class's export of second 26, as if both were of the same span.
