@@ -1,8 +1,8 @@
 # The final seeds of 0.6.0
 
 The last batch of [the simulator](simulator.md) was set to 10,000 new seeds on 53d73813: 1,250 from offset 500,000 in each of eight ranges.
-The product's code was frozen by then, so no failure below is fixed, and no check was changed. Each kind has a row in the README's [known issues](../README.md#known-issues).
-A cause is *traced* if the seed's log shows it, and *inferred* if it comes from reading the code. None has been confirmed by a fix.
+Each failed seed was played again on f103ef75, which has two later fixes. It fails there in the same way, unless this page says otherwise. No check was changed. Each kind has a row in the README's [known issues](../README.md#known-issues).
+A cause is *traced* if the seed's log shows it, and *inferred* if it comes from reading the code.
 
 ```sh
 cargo run --profile simulation -p floodwall-simulator -- SEED --log info
@@ -13,11 +13,11 @@ cargo run --profile simulation -p floodwall-simulator -- SEED --log info
 | [A curve shows no drops before a lost report](#a-curve-shows-no-drops-before-a-lost-report) | wrong answer | 4010500307 | inferred |
 | [A second adds drops from the one before](#a-second-adds-drops-from-the-one-before) | wrong answer | 4010500278 | inferred |
 | [A mimic gets past its first matches](#a-mimic-gets-past-its-first-matches) | late block | 5000500029 | steps traced, reason inferred |
-| [A subnet's rule outlasts a cut](#a-subnets-rule-outlasts-a-cut) | late end | 4010500081 | inferred, in part |
+| [A subnet's rule outlasts a cut](#a-subnets-rule-outlasts-a-cut) | late end | 4010500081 | confirmed by a fix, which leaves dual export out |
 | [A controller on an old disk refuses a saved minute](#a-controller-on-an-old-disk-refuses-a-saved-minute) | late answer | 500085 | traced |
 | [A window waits for a collector that died twice](#a-window-waits-for-a-collector-that-died-twice) | late answer | 2000500128 | inferred |
 
-[`known_issues.rs`](../crates/testing/simulator/tests/known_issues.rs) runs seeds 5000500029, 4010500081 and 500085, and expects them to fail. The other kinds have only their seeds.
+[`known_issues.rs`](../crates/testing/simulator/tests/known_issues.rs) runs seeds 4010500307, 4010500278, 5000500029, 500085 and 2000500128, and expects them to fail.
 
 ## A mimic gets past its first matches
 
@@ -33,8 +33,10 @@ That is 2.25 s after its proof, where 1 s is promised. The promise of 3 s holds.
 In seed 4010500081, a flood on a /24 ends at 24.067, and its rule is due to end by second 89. It ends at 134.4, which is 64 s after a collector returns from a cut of 25 s.
 That collector's routers carried none of the subnet's flood. A host inside the subnet has its own rule, and gets 140,000 packets a second through all routers from 24.633 to 95. The limits are 100,000 for a host and 400,000 for a subnet.
 
-**Inferred.** The seconds of a cut are read again from their windows, which do not say which host was the busiest. `Mending::is_under_limits` therefore holds the whole subnet to the limit of one host, and the host's traffic leaves those seconds in doubt.
-That matters only if the collector counts as a carrier of the subnet's flood, and why it does was not found. Its routers began to carry the host's traffic within that flood's last second.
+**Fixed for a single export.** A replica [refused a returning collector's first totals](copies-under-faults.md), in case they were copies, which left those seconds in doubt. Since 0ac31640 it takes them if the collector has no copies.
+The seed passes on f103ef75, and is among those that once failed. With dual export the totals are still refused, and no test shows that case.
+
+The first guess was that the cut's own seconds stayed in doubt, because a window does not say which of a subnet's hosts was the busiest.
 
 ## A controller on an old disk refuses a saved minute
 

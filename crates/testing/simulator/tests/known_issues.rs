@@ -9,9 +9,21 @@ fn known_issue_a_mimic_is_stopped_within_a_second_of_its_proof() {
 }
 
 #[test]
-#[should_panic(expected = "P3: a rule ends within five seconds of a hold that can be shown to be quiet")]
-fn known_issue_a_subnets_rule_ends_in_time_after_a_collector_was_cut_off() {
-    assert_eq!(run(4_010_500_081).violations, []);
+#[should_panic(expected = "P2: a window settles within 4 s")]
+fn known_issue_a_window_settles_in_time_though_a_collector_dies_twice() {
+    assert_eq!(run(2_000_500_128).violations, []);
+}
+
+#[test]
+#[should_panic(expected = "drops are within their bounds")]
+fn known_issue_a_curves_drops_are_unknown_before_a_lost_report() {
+    assert_eq!(run(4_010_500_307).violations, []);
+}
+
+#[test]
+#[should_panic(expected = "records: what was sent is within its bounds")]
+fn known_issue_a_records_second_adds_no_drops_from_the_one_before() {
+    assert_eq!(run(4_010_500_278).violations, []);
 }
 
 #[test]
