@@ -2,6 +2,7 @@
 
 This is one black-box run of the pages on backups, keys and upgrades, by their steps. The program was a build of 0.6.0 from before
 automatic matches. The machine was heavily loaded, so answers were judged and deadlines were not.
+`regressions/manual` now repeats most of it by script, with matches, and [the final check](final-scripts-0.6.0.md) has those runs.
 
 ## Set-up
 
