@@ -146,8 +146,13 @@ class Cluster(ops_rig.Cluster):
         self.wait_saved(int(time.time()) // 60 * 60)
         time.sleep(12)
 
+    def are_installed(self):
+        code, answer = self.api("/rules")
+        return code == 200 and {(rule["state"], bool(rule["installed_at"])) for rule in answer["rules"]} == {("installed", True)}
+
     def snapshot(self):
         """All that is stored, by its path and name. Of an attack that goes on, only what cannot change."""
+        self.demand("every rule is installed", self.are_installed)
         state = {}
         for path, key in LISTS.items():
             if not until(lambda: self.api(path)[0] in (200, 404), 60):
@@ -178,7 +183,6 @@ class Cluster(ops_rig.Cluster):
             for loss in lost():
                 self.complain(loss)
         self.compared += len(before)
-        self.demand("every rule is installed", lambda: {rule["state"] for rule in self.get("/rules")["rules"]} == {"installed"})
         self.demand("BIRD has every route", self.network.bird_agrees)
 
     def check_token(self, what, token, code, roles=("controller",)):
