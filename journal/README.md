@@ -69,6 +69,7 @@ the sketch. The files follow the data's path.
 - [A carrier's routine, checked by the manual](routine-checked.md)
 - [A restore is declared](restore.md)
 - [Following the manual through restores, new keys and upgrades](following-the-manual.md)
+- [The final check of 0.6.0: the manual, the scripts and real exporters](final-scripts-0.6.0.md)
 - [Counting quiet seconds](quiet-counting.md), by shares that are now gone
 - [One account of each attack, and doubt without estimates](account.md)
 - [The account against known floods](account-checked.md)

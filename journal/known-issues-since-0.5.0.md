@@ -182,3 +182,20 @@ A last independent, model-run reading judged the rows that changed between 918d8
 
 The other changes to `guarantees.md` since 0.5.0 are INTERFACE.md's own limits on slack, or were agreed by the earlier readings. Two pairs outside its table have no test of equal bytes, since the field that would differ is not exported.
 They are whole flows whose sampling is not announced, and long flows with no start that expire in turn.
+
+### Tests that changed between the last two readings
+
+The third reader judged these as they landed. It read the code of each, but for the three other checks of the simulator and the soak's added floods, where it went by the authors' accounts.
+What that reading had called unjustified was taken out, and so were the twin's 50 ms.
+
+| change | verdict |
+| --- | --- |
+| A flow record's window is excused if a steady twin's is right | Justified by INTERFACE.md. |
+| Agents' windows allow for 15 samples of backlog, and a stall of 100 ms | Less strict, and justified. Such an agent is steady, and blocks get no allowance. |
+| New matches are judged by the shape that the export has shown | Justified. No choice can know a later one, and a new check demands that it is stopped within a second. |
+| A service and its mimic may leave 1.1 times a limit worth under 100 | Justified by chance, weakly, since the seed needed only 1.007. |
+| Three other checks of the simulator allow for a clock's error in partial windows, a lost datagram, and collectors that are cut off | Justified by INTERFACE.md. |
+| Two scenarios and the soak let a missing collector or edge that carried a flood hold its rule | Justified by INTERFACE.md. New floods that they did not carry keep the old deadline. |
+| An edge that is out of reach need not follow a change of shape, and curves allow for an agent's slack | Justified. |
+| The soak adds floods after its last fault, and cuts a short run's floods to its time | As strict. |
+| `complete_window_gains_later_traffic` sums two windows if its agent was held up to their edge | Justified by the 50 ms. Any other run is judged as before. |
