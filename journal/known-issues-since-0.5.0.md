@@ -10,8 +10,8 @@ It ran three small probes, which are named below, and no suite. That a test fail
 | --- | --- | --- |
 | a flood begins as all collectors restart | 2 | Agree. It is fixed where a window shows the new class. With none, both floods have the same samples, and a test holds that TCP is spared. |
 | three quarters of a limit | open | Listed. The step that puts off a sorted scan is newly listed, but its test fails at d2fa5720 too. |
-| a starved agent's blocks | 2 | Narrowed then, and agreed [weakly](#the-starved-agent). It has [ended since](unknown-queues.md). |
-| a starved agent's windows | 2 | **Put back** then. It has [ended since](unknown-queues.md). |
+| a starved agent's blocks | open | Narrowed then, and agreed [weakly](#the-starved-agent). It has been [narrowed further](#a-fourth-reading). |
+| a starved agent's windows | open | **Put back** then. It has been [narrowed since](#a-fourth-reading). |
 | a step back in a flow cache | open | Agreed as way 2, since new seeds gave 0 of 3,000. [The fourth reading](#a-fourth-reading) put uneven scans back in part. |
 | pulsing TCP | 2 | **Put back** then, and it has ended since. Over 20 phases, pulses 3 s apart were never taken, at 4.5 s they were 11 times, and at 5 to 7.5 s always. |
 | a second export | 4 | **Put back in part** then, and it has ended since. Random orders are fixed, and a fixed order is way 2. The limit of memory is not way 4: it is reached at 400 routers, and another address raises no alert. |
@@ -144,8 +144,8 @@ A last independent, model-run reading judged the rows that changed between 918d8
 | --- | --- | --- |
 | pulsing TCP, for pulses of over 200 ms | 2 | Agree. Its twin is a vector, which the first filter must cover. It is [given back](sparing-the-usual.md#longer-pulses) once the export shows its end, but not by a rule with whole kinds or a rate limit. |
 | a total's first rules | 3 | Agree. Their [bias is fixed](customer-totals.md#the-lucky-rows), and a test holds what chance leaves to a second after its proof. |
-| a starved agent's blocks | 2 | Agree. Each is excused only by a twin that sends the same bytes. They are no rarer than before. |
-| a starved agent's windows | 2 | Agree, once the excuse for short silences had been taken out. |
+| a starved agent's blocks | open | **Put back in part.** Nearly all are way 2, by a twin that sends the same bytes, and they are no rarer than before. One new seed's twin is not owed its block. |
+| a starved agent's windows | open | **Put back in part.** Nearly all are way 2, but two new seeds have no such excuse. |
 | three quarters behind a draining agent | open | **Put back.** A new seed is of the very kind that had left the row. |
 | wrong windows behind prompt agents | open | **Put back.** Seed 54029127 is way 3, but others fail. |
 | two seconds behind flow records | open | **Put back.** Its seed is fixed, but another fails. |

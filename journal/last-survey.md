@@ -5,6 +5,23 @@
 Every range of seeds so far had been followed by mends, so none gave the rate at which the released code fails. Two faults had also become exceptions to "never blocked" with no test of their twins.
 An independent, model-run reading did both on 53d73813, whose exporters are those of 0.6.0. Nothing was mended afterwards, and no check was eased.
 
+## New seeds
+
+`tests/routers/survey.rs` ran each of its usual checks once on seeds 130,000,000 to 130,019,999. The worlds were judged without [two excuses](known-issues-since-0.5.0.md#the-last-changed-tests) that had no twin.
+**Eleven of 120,000 runs failed, so the goal of none is missed.** All eleven are behind sFlow, which about a third of the runs have.
+
+| check | failed | seeds, less 130,000,000 |
+| --- | --- | --- |
+| 0.75 times a limit is blocked | 1 | 13367 has a stall, a step ahead and a leap of other traffic. |
+| 0.9 times is blocked | 0 | |
+| two seconds are missed | 1 | 6357 begins just after a queue, at a worth of 20. |
+| a burst is missed, but for those that an IPFIX step stretches | 2 | 5393 has no fault, but other traffic pulses. 16806 is in the agent's first second. |
+| a complete window is wrong | 0 | |
+| worlds: 0.75 is blocked | 3 | 5629 is starved, 17492 drains a stall, and 13425 has two delays. |
+| worlds: a complete window is wrong | 4 | 1091 and 12260 are starved. 11290 and 15906 have slow turns. |
+
+None was traced. Each kind has a row in the README, and a test that is expected to fail.
+
 ## Seeds that had failed on earlier builds
 
 Ten of 18 still fail, and only one of those had been listed. Each now has a test that is expected to fail.

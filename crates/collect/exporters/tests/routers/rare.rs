@@ -151,6 +151,8 @@ replay! {
     known_issue_an_agents_flood_is_blocked_just_after_a_queue: check_two_seconds(130_006_357) => "blocked at None";
     known_issue_prompt_sflow_leaves_windows_right_when_starved: check_in_any_trouble(130_001_091) => "(Window,";
     known_issue_slow_turns_leave_windows_right_in_two_delays: check_in_any_trouble(130_011_290) => "(Window,";
+    known_issue_slow_turns_leave_windows_right_in_three_drains: check_in_any_trouble(130_015_906) => "(Window,";
+    known_issue_three_quarters_in_an_agents_drain_is_not_blocked: check_in_any_trouble(130_017_492) => "ThreeQuartersCross";
     known_issue_two_seconds_are_blocked_in_a_delay_after_a_stall: check_two_seconds(17_212) => "blocked at None";
     known_issue_two_seconds_are_blocked_behind_a_starved_router: check_in_any_trouble(90_010_860) => "MissedFrom100";
     known_issue_an_agents_burst_is_blocked_in_its_first_second: check_one_second(90_015_346) => "blocked at None";
