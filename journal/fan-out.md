@@ -106,7 +106,7 @@ What is left is mostly one wake-up for each flood. [`experiments/longer-gap.patc
 | p99 | 611, 619, 613 | 629, 622, 619 |
 | lag behind the ideal detector, p99 | 44, 50, 41 | 63, 65, 64 |
 
-That is a tenth of the cluster's CPU for about 10 ms. Time to block comes first, and real edges do not share a machine, so the gap stayed at 8 ms. With matches it [became 24 ms](whole-carrier.md#what-was-mended).
+That is a tenth of the cluster's CPU for about 10 ms. Time to block comes first, and real edges do not share a machine, so the gap stayed at 8 ms. With matches, [24 ms was tried](whole-carrier.md#what-was-mended) and taken back.
 
 ### What failed
 

@@ -12,7 +12,7 @@ With matches, [the whole carrier on one machine](fingerprints.md#cost) took 1.55
 
 **They now keep better time.** Real routers have processors of their own, so from a million records a second the nodes run at a lower priority. On a starved host, the routers' worst delay was 253, 360 and 1,137 ms, where it had been 3.7 s. Those runs had a niceness of 15. With under two cores in all, that left the nodes nearly nothing, so it is 10.
 
-**The 383 missed floods** came back on a host that gave the machine about 24 of its 32 cores. 918d83d2 missed 161 floods there, and every window was partial, the first because a collector was short of processor time. Such a collector skips datagrams, and routers that fall a second behind skip records, so what is left of a flood at twice its limit can be under it. Blocks took up to 26 s, and floods that began late outlasted the run. No node was killed in that run, so the kills were not the cause. On the same host, a build with the first three changes below missed none in one run, and 20 with three kills. Both were seconds late. It is [overload](overload.md), of all roles at once.
+**The 383 missed floods** came back on a host that gave the machine about 24 of its 32 cores. 918d83d2 missed 161 floods there, and every window was partial, the first because a collector was short of processor time. Such a collector skips datagrams, and routers that fall a second behind skip records, so what is left of a flood at twice its limit can be under it. Blocks took up to 26 s, and floods that began late outlasted the run. No node was killed in that run, so the kills were not the cause. On the same host, a build with the first two changes below and the longer gap missed none in one run, and 20 with three kills. Both were seconds late. It is [overload](overload.md), of all roles at once.
 
 ## What was mended
 
@@ -35,6 +35,8 @@ Prefetching the end of a specimen's group was tried first, and gained nothing. T
 The guess was that spare copies, or a dead collector's handover, delayed proofs. In simulated time they do not. Among 500 floods, the median and the 99th percentile were 515 and 627 ms with single export, the same with dual export, and 516 and 627 ms with a collector dead for 5 s. No flood took over 70 ms longer.
 
 So what is left is processor time. A blocked carpet is never sent as totals, and its readings hold the detecting thread for 55 to 95 ms at a time. With dual export that was 85 to 160 ms, and with the outline 70 to 120. Sending it as totals would end that, but would hide its hosts.
+
+On real processes (53d73813), at a fifth of the carrier, the 99th percentile then was 3, 49 and −4 ms over single export. With a collector killed it was 207, 159 and 304 ms over, so that goal is **missed**. In two of those runs, most of the slowest floods began 0.3 s after the death and were detected up to 400 ms late. In the other they were mimics. The simulator shows no such delay, so the handover's processor time is the suspect. That was not traced. At half the carrier it was 705 to 761 ms, and single export was not run beside it.
 
 ## Separate machines
 
@@ -77,3 +79,21 @@ One run of each on those machines, with no fault and the same seed, routers and 
 | collateral, apart from mimics | 41.4% | 0.8% |
 
 That is 6% more processor time, 16% more memory and 21% more routes. The memory was not reduced: a collector's specimens alone take up to 12 MiB for each address family.
+
+## One machine again
+
+b8b039b0 and 53d73813, which has the longer gap, took turns on 32 cores. a953fbba, which has not, ran afterwards on another such machine. Two small mends of rules' ends and of refused questions came at about the same time, and were not measured apart.
+
+| three runs each | b8b039b0 | 53d73813 | a953fbba |
+| --- | --- | --- | --- |
+| time to block at the 99th percentile, no fault (ms) | 712, 669, 689 | 869, 733, 895 | 851, 1,112, 799 |
+| the same with three kills | 756, 825, 5,185 | 932, 1,097, 994 | 990, 986, 954 |
+| windows complete in time, of 31, no fault | 31, 31, 31 | 22, 31, 31 | 24, 25, 31 |
+| cores with no fault: collectors | 8.9, 8.5, 8.3 | 10.5, 10.3, 10.7 | 10.8, 10.9, 10.5 |
+| enforcers | 2.1, 2.1, 2.1 | 2.4, 2.3, 2.4 | 2.6, 2.5, 2.6 |
+
+The 5,185 ms are from the one turn in which the host was short of processors. Beside the new nodes the routers were at most 71 ms late. But the old nodes also gain from routers that keep time. So **the regression is smaller and not gone**, and with three kills the goal is missed on one machine.
+
+Collectors take a quarter more there, although the two were equal on separate machines. Other changes came between those builds, and a full machine also shares its caches. Which of these explains it was not found.
+
+With 53d73813, `--preset storm --storm 100000` was stopped after 170 s, when it was still recording. So the judge was not what kept it from ending, or not that alone.
