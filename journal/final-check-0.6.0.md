@@ -9,12 +9,27 @@ Each says how late its own routers ran, which tells a starved checker from a slo
 ## The final runs
 
 They used the release build of 53d73813 and the checker of adc82feb, with every deadline on. The seeds were chosen beforehand, and each ran once, beside the project's whole test suite.
+Two more mends came after that commit, to rules that end late after a cut and to replicas that refuse questions on a busy machine. No run on this page had them.
 
 | run | seed | result |
 | --- | --- | --- |
+| the thirty-minute soak | 60601 | **Failed**, on three wrong figures and five late or poor results. |
 | the 119 scripted scenarios | 60602 | 113 passed, and **six failed.** |
-| `upgrade` from 0.5.0, and `ten-minutes` | 60602 | Both passed. |
+| `upgrade` from 0.5.0, `ten-minutes` and `long-hold` | 60602 | All passed. |
 | `chance` | 60602 | **Failed** on 49 requests that got a 503 from replicas short of processor time. No innocent was blocked, and no flood was missed. |
+
+The soak had 285 faults, 88 changes of plan and 422 acknowledged orders, at 82,000 records a second. Its routers were at most 188 ms late, and its syncs took at most 44 ms.
+No flood was missed, late or falsely blocked. The 2,592 that are timed were seen blocked at every reachable edge in 0.75 s at the median, 1.45 s at the 99th percentile and 2.22 s at most, by listings 0.25 s apart.
+No count was out of its bound, 1,563 of 1,893 windows were complete, and no rule, minute, order, change or event was lost. The kernel and the router each agreed with their listings on about 410,000 packets.
+
+| the soak's findings | what happened |
+| --- | --- |
+| `collateral` is true. | Two of 546 rules on services said 0, where their matches hit 21% and 30% of the service. The latter's flood began 4 s after a collector's pause. |
+| A curve is right, or marked. | One of 81,187 complete points was 4% low, in the second in which its limit was lowered, 7 s after a collector's pause. That is K below. |
+| A rule spares what it can. | One service, under that same rule, lost 22%, where 20% is allowed. The mean was 0.1%. |
+| A node comes back within 10 s. | Four controllers took 10.5 to 17 s on empty disks, from the middle of the run on. |
+
+Rules outlived their floods by 185 s at the median and 1,088 s at most. The interface allows that, since each fault of a collector that carried a flood restarts its quiet count. Only 37 of 3,063 records gave their figures upper ends.
 
 | scenario | routers late by | what happened |
 | --- | --- | --- |
@@ -25,7 +40,7 @@ They used the release build of 53d73813 and the checker of adc82feb, with every 
 | `surges` | 2,482 ms | One flood was missed and others took up to 7.5 s. Its routers were behind for 8.7 s on end, so the run proves nothing. A rehearsal missed the same flood with routers only 95 ms late. |
 | `socket-drops` | 843 ms | Its routers were behind for 6.7 s on end, so it proves nothing. It had no other finding. |
 
-None of these was traced or mended. The README's known issues have the missed floods and the handover.
+The missed floods, the wrong figures and the handover were not traced, and are in the README's known issues.
 
 ## Rehearsals
 
