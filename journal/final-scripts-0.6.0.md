@@ -30,8 +30,9 @@ Its one wrong run had taken a snapshot while a new rule was `pending`, and calle
 | `slow_refill_loses_saved_minutes --control` | **It was not judged in either of two runs,** for the same refusal. |
 
 Those refusals were a fault of the product. After that script's 120 steps of the clocks, three of three clusters refused history for about 40 s. It was mended in f103ef75.
-On a build with that mend, three of three answered at once, and the table's last three scripts were right. Nothing else was repeated on that build but `manual/back_up_and_restore`, **which was wrong**:
-a rule's `installed_at` was 10 s later after the restore. Its backup had been taken within a second of that installation, which the API shows before it is committed. The script now waits for the attack's record to have it.
+On a build with that mend, three of three answered at once, and the table's last three scripts were right. **`manual/back_up_and_restore` was wrong again,** since
+a rule's `installed_at` was 10 s later after the restore. Its backup had been taken within a second of that installation, which the API shows before it is committed. The script now waits for the attack's record to have it,
+and all six of the manual's scripts were then right on that build. Nothing else was repeated on it.
 
 ## Real exporters
 
