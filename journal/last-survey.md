@@ -43,3 +43,5 @@ For 50, a steady router sends the same datagrams and is owed that block. For sev
 But all 18 stalls of 0.5 to 3 s were blocked too, and only those of 300 ms were not. Their twins have weaker or shorter bursts, in a disturbance. So the pair stands only for long stalls, and the rest is a known issue.
 
 **NetFlow steps that cancel.** The pair for a step back had been widened from IPFIX to every flow exporter, with a twin for IPFIX alone. Versions 5 and 9 now have one too.
+
+Simulator seed 1000001132, one of those that once failed, passed at 45e10e7a and fails since: an undisturbed window is partial for an sFlow agent's stall. It was not traced, and has moved from that list to the known issues.

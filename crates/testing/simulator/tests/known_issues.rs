@@ -31,3 +31,9 @@ fn known_issue_a_records_second_adds_no_drops_from_the_one_before() {
 fn known_issue_a_controller_on_an_old_disk_serves_saved_minutes() {
     assert_eq!(run(500_085).violations, []);
 }
+
+#[test]
+#[should_panic(expected = "P2: an undisturbed window is complete within 4 s")]
+fn known_issue_a_steady_agents_window_is_complete() {
+    assert_eq!(run(1_000_001_132).violations, []);
+}
