@@ -66,7 +66,7 @@ So the held replicas had 27 to 42% of their need. Collectors had 48%. The hold h
 - They begin just after the carpet, which seed 1 has within the hold. It takes tens of thousands of sums to prove, and one judgement reads them all. Sums by subnet for a wide watch would be the next step.
 
 **Old alarms no longer make a replica behind.** That test fired on a machine that was merely busy, so replicas with no traffic refused every question. `restore_deletes_minutes_by_old_retention` got only 503s with it, and none without it, side by side.
-It is kept as [a patch](../experiments/behind-by-old-alarms.patch). The table's last three steps had it.
+It is kept as [a patch](../experiments/behind-by-old-alarms.patch). The table's last three steps had it. Without it, the three seeds took 4.7 / 10.9, 0.8 / 4.5 and 0.9 / 3.2 s, so it had gained nearly nothing. Held collectors then took up to 2.8, 2.4 and 2.6 s.
 
 The checker's `overload` ran once, on the step before the last and on a busy machine. One flood of two seconds was missed, and several were late.
 
