@@ -10,10 +10,14 @@ cargo run --profile simulation -p floodwall-simulator -- SEED --log info
 
 | what fails | kind | seeds | cause |
 | --- | --- | --- | --- |
+| [A mixed flood is never stopped](#a-mixed-flood-is-never-stopped) | flood passes | 5000500740 | steps traced, reason not found |
+| [New matches let a stopped flood through](#new-matches-let-a-stopped-flood-through) | flood passes | 500870, 1000500689, 2000500722, 5000500284, 5000500904 | steps traced, reason inferred |
 | [A curve shows no drops before a lost report](#a-curve-shows-no-drops-before-a-lost-report) | wrong answer | 4010500307 | inferred |
-| [A second adds drops from the one before](#a-second-adds-drops-from-the-one-before) | wrong answer | 4010500278 | inferred |
+| [A second adds drops from the one before](#a-second-adds-drops-from-the-one-before) | wrong answer | 4010500278, 4010500689 | inferred |
 | [A mimic gets past its first matches](#a-mimic-gets-past-its-first-matches) | late block | 5000500029 | steps traced, reason inferred |
-| [A subnet's rule outlasts a cut](#a-subnets-rule-outlasts-a-cut) | late end | 4010500081 | confirmed by a fix, which leaves dual export out |
+| [A second vector is stopped late](#a-second-vector-is-stopped-late) | late block | 5000500487, 5000500562 | steps traced, reason inferred |
+| [A host's rule ends late behind posted counters](#a-hosts-rule-ends-late-behind-posted-counters) | late end | 4010500331, 4010500572 | not found for the first, inferred for the second |
+| [A subnet's rule outlasts a cut](#a-subnets-rule-outlasts-a-cut) | late end | 4010500081, 4010500419, 4010500457, 4010501137 | confirmed by a fix, which leaves dual export out |
 | [A controller on an old disk refuses a saved minute](#a-controller-on-an-old-disk-refuses-a-saved-minute) | late answer | 500085 | traced |
 | [A window waits for a collector that died twice](#a-window-waits-for-a-collector-that-died-twice) | late answer | 2000500128 | inferred |
 
@@ -34,7 +38,7 @@ In seed 4010500081, a flood on a /24 ends at 24.067, and its rule is due to end 
 That collector's routers carried none of the subnet's flood. A host inside the subnet has its own rule, and gets 140,000 packets a second through all routers from 24.633 to 95. The limits are 100,000 for a host and 400,000 for a subnet.
 
 **Fixed for a single export.** A replica [refused a returning collector's first totals](copies-under-faults.md), in case they were copies, which left those seconds in doubt. Since 0ac31640 it takes them if the collector has no copies.
-The seed passes on f103ef75, and is among those that once failed. With dual export the totals are still refused, and no test shows that case.
+The seed passes on f103ef75, and is among those that once failed. Seeds 4010500419, 4010500457 and 4010501137 have the same scene, and pass there too. With dual export the totals are still refused, and no test shows that case.
 
 The first guess was that the cut's own seconds stayed in doubt, because a window does not say which of a subnet's hosts was the busiest.
 
@@ -62,4 +66,41 @@ In seed 4010500307, counters are posted 240 ms into each second. A pulse begins 
 In seed 4010500278, a host gets 40,000 TCP packets a second until 26.0, through an edge whose counters are posted 659 ms into each second. From then on it gets as many SYNs, through an edge that only exports.
 Its record says that exactly 52,000 packets were sent in second 26, although no span of a second had over 40,000.
 
-**Inferred.** The post of 26.659 holds the last third of second 25. `Second::least` adds those drops to the other class's export of second 26, as if both were of the same span.
+**Inferred.** The post of 26.659 holds the last third of second 25. `Second::least` adds those drops to the other class's export of second 26, as if both were of the same span. Seed 4010500689 has the same scene with no fault, and says 54,000.
+
+## A mixed flood is never stopped
+
+In seed 5000500740, a flood at six times a limit of worth 100 has three vectors, of which one imitates its victim's QUIC service. It lasts from 32.325 to 47.141.
+
+**Traced.** The rule is at the edges by 32.635. Three later changes each add only single lengths, such as 79, 80 and 87, until the filter has all eight matches at 40.785. No choice leaves less than the limit, and the rule never falls back on all of UDP.
+
+**Not found.** The additions look like the follower's cheap answers to a leak that it does not take for urgent. Why it does not is unknown, and how much passes was not measured.
+
+## New matches let a stopped flood through
+
+**Traced.** In each seed, matches that stop a flood give way to narrower ones that do not.
+
+| seed | the change | what follows |
+| --- | --- | --- |
+| 500870 | A match on SYNs becomes two ranges of source ports, which leave gaps. | It widens after 0.4 s. |
+| 1000500689, 2000500722 | The same happens in a flood of five protocols, whose UDP is not matched. | It widens after 0.5 s. |
+| 5000500904 | The match on a mimic goes, 1.5 s after the first choice. The routers do not export their drops. | The flood ends 0.4 s later. |
+| 5000500284 | After a partition, one edge has matches for the flood's first vector and another for its second. The second edge gets the first's 31 ms after a new leader takes over. | It widens after 0.2 s. |
+
+**Inferred.** In the first four seeds the matches are chosen afresh, on samples that understate what the new ones leave. In the last, the new leader sends the older matches that it knows before it learns of the wider ones.
+
+## A second vector is stopped late
+
+**Traced.** In seeds 5000500487 and 5000500562, a blocked flood changes to a vector of many lengths, at worths of 20 and 100. The rule widens at once, but to only some of those lengths. The floods are stopped 1.07 s and 0.37 s after they were due.
+The second seed passes on f103ef75. Its first widening is as narrow there, and only the next comes sooner, so that is no sign of a fix.
+
+**Inferred.** The reason is the same as for [the mimic](#a-mimic-gets-past-its-first-matches).
+
+## A host's rule ends late behind posted counters
+
+In seed 4010500331, a host with a limit of 25,000 SYNs gets 40,000 other TCP packets a second until second 95, which its rule drops. One collector is cut off and the other is down, and both are back by 63.760.
+The rule is due to end by second 135, and ends at 158.4, a hold after that traffic stops. So its posted drops seem to be taken for possible SYNs, although they are exported. The cause was not found.
+
+In seed 4010500572, a host's rule is due to end by second 89, and ends with its subnet's at 135.2. The subnet's rule drops 150,000 packets a second to the host's neighbours, at an edge whose collector is cut off for 25 s.
+
+**Inferred.** In the cut, no export shows where those posted drops were going, so they hold the host's rule. [The manual](../docs/rule-ends.md#counters-that-cover-too-much) allows that where the export does not show them, so this may be a fault of the check.
