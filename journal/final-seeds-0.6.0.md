@@ -21,7 +21,7 @@ cargo run --profile simulation -p floodwall-simulator -- SEED --log info
 | [A controller on an old disk refuses a saved minute](#a-controller-on-an-old-disk-refuses-a-saved-minute) | late answer | 500085 | traced |
 | [A window waits for a collector that died twice](#a-window-waits-for-a-collector-that-died-twice) | late answer | 2000500128 | inferred |
 
-[`known_issues.rs`](../crates/testing/simulator/tests/known_issues.rs) runs seeds 4010500307, 4010500278, 5000500029, 500085 and 2000500128, and expects them to fail.
+[`known_issues.rs`](../crates/testing/simulator/tests/known_issues.rs) runs one seed of each kind that is still open, and expects it to fail.
 
 ## A mimic gets past its first matches
 

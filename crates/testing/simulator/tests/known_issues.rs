@@ -37,3 +37,27 @@ fn known_issue_a_controller_on_an_old_disk_serves_saved_minutes() {
 fn known_issue_a_steady_agents_window_is_complete() {
     assert_eq!(run(1_000_001_132).violations, []);
 }
+
+#[test]
+#[should_panic(expected = "P1: a flood of five protocols is stopped within 3 s")]
+fn known_issue_a_flood_of_five_protocols_is_stopped() {
+    assert_eq!(run(5_000_500_740).violations, []);
+}
+
+#[test]
+#[should_panic(expected = "P1: new matches never let a stopped flood through")]
+fn known_issue_narrower_matches_release_no_flood() {
+    assert_eq!(run(500_870).violations, []);
+}
+
+#[test]
+#[should_panic(expected = "P1: a rule widens within 1 s")]
+fn known_issue_a_second_vector_is_blocked_in_time() {
+    assert_eq!(run(5_000_500_487).violations, []);
+}
+
+#[test]
+#[should_panic(expected = "P3: a rule ends within five seconds")]
+fn known_issue_a_rule_ends_in_time_behind_posted_counters() {
+    assert_eq!(run(4_010_500_331).violations, []);
+}
