@@ -9,11 +9,12 @@ Each says how late its own routers ran, which tells a starved checker from a slo
 ## The final runs
 
 They used the release build of 53d73813 and the checker of adc82feb, with every deadline on. The seeds were chosen beforehand, and each ran once, beside the project's whole test suite.
-Two more mends came after that commit, to rules that end late after a cut and to replicas that refuse questions on a busy machine. No run on this page had them.
+Two more mends came after that commit, to rules that end late after a cut and to replicas that refuse questions on a busy machine. Only the soak with seed 60611 had them.
 
 | run | seed | result |
 | --- | --- | --- |
 | the thirty-minute soak | 60601 | **Failed**, on three wrong figures and five late or poor results. |
+| the same on the final code, f103ef75 | 60611 | **Failed** in the same four ways: `collateral` in 27 answers, one low point of a curve, a service that lost 36%, and a controller that took 10.1 s to return. All 2,592 floods were seen blocked within 1.21 s, and no block was false. Rules ended a median of 230 s after their floods. |
 | the 119 scripted scenarios | 60602 | 113 passed, and **six failed.** |
 | `upgrade` from 0.5.0, `ten-minutes` and `long-hold` | 60602 | All passed. |
 | `chance` | 60602 | **Failed** on 49 requests that got a 503 from replicas short of processor time. No innocent was blocked, and no flood was missed. |

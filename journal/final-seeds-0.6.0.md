@@ -1,7 +1,8 @@
 # The final seeds of 0.6.0
 
-The last batch of [the simulator](simulator.md) was set to 10,000 new seeds on 53d73813: 1,250 from offset 500,000 in each of eight ranges.
-Each failed seed was played again on f103ef75, which has two later fixes. It fails there in the same way, unless this page says otherwise. No check was changed. Each kind has a row in the README's [known issues](../README.md#known-issues).
+The last batch of [the simulator](simulator.md) had 10,000 new seeds on 53d73813: 1,250 from offset 500,000 in each of eight ranges. **Of those, 23 failed.**
+The last three were not played again, and are not in the table. In 3000501169 and 5000501131 new matches let a stopped flood through, and in 5000501181 a lasting flood was stopped 1.3 s late.
+Each of the others was played again on f103ef75, which has two later fixes. It fails there in the same way, unless this page says otherwise. No check was changed. Each kind has a row in the README's [known issues](../README.md#known-issues).
 A cause is *traced* if the seed's log shows it, and *inferred* if it comes from reading the code.
 
 ```sh
