@@ -96,4 +96,6 @@ pub struct Counter {
     pub rate: Volume,
     /// The part of `rate` that may belong to earlier seconds, in which the counter was not read.
     pub backlog: Volume,
+    /// By how much the rest of `rate` is above that of the second before.
+    pub risen: Volume,
 }

@@ -59,6 +59,8 @@ pub struct Export {
     pub judged_hit: ByClass,
     /// The part of the flood that missing records could have carried. `None` if they stand for all of it.
     pub lacking: Option<f32>,
+    /// Some router or collector is in none of the alarms, whether or not it carries the flood. `hit` lacks its traffic.
+    pub lacks_senders: bool,
     /// The hosts and subnets inside it that are nearest to their limits, by which a cover is judged.
     pub busiest: Vec<(Level, ByClass)>,
 }

@@ -94,9 +94,10 @@ pub(crate) struct Book {
 impl Book {
     /// Returns false if it has just had the same reading, as it does from two of three replicas.
     pub(crate) fn read(&mut self, epoch: Epoch, export: Export) -> bool {
-        let Export { own, more, inner_attacks, judged, hit, judged_hit, lacking, busiest } = &export;
-        let fields =
-            (epoch, own, more, inner_attacks, judged, hit, judged_hit, lacking.map(f32::to_bits), busiest);
+        let Export { own, more, inner_attacks, judged, hit, judged_hit, lacking, lacks_senders, busiest } =
+            &export;
+        let lacks = (lacking.map(f32::to_bits), lacks_senders);
+        let fields = (epoch, own, more, inner_attacks, judged, hit, judged_hit, lacks, busiest);
         let digest = foldhash::quality::FixedState::default().hash_one(fields);
         if std::mem::replace(&mut self.digests[epoch.rem_euclid(4) as usize], digest) == digest {
             return false;
@@ -171,8 +172,10 @@ impl Book {
         let last = periods.clone().last().unwrap_or(first);
         let may_have_dropped =
             self.first_began.is_some_and(|began| began <= epoch) || !entry.counted.is_empty();
+        let before = entry.has_drops_beside_export().then(|| self.entries.get(epoch - 1).export).flatten();
         Second {
             entry,
+            seen_before: before.map(|export| export.own).unwrap_or_default(),
             stopped: periods.clone().fold(first.effect.stopped, |all, it| all | it.effect.stopped),
             whole: periods.fold(first.effect.whole, |all, it| all | it.effect.whole),
             rate_limit: first.effect.rate_limit.filter(|_| is_steady && !first.effect.is_mixed),

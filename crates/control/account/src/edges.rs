@@ -78,6 +78,11 @@ impl Roll {
             .or(self.silent.minimum())
     }
 
+    /// Whether some edge's counters may be the sum of several routers'.
+    pub(crate) fn has_many_routers(&self) -> bool {
+        self.has_many_routers.is_some()
+    }
+
     /// The edges that had the filters of this version throughout.
     pub(crate) fn having(&self, version: u64) -> impl Iterator<Item = &FixedBitSet> {
         self.complete.range(version..).map(|(_, edges)| edges)

@@ -32,10 +32,22 @@ pub(crate) struct Counted {
     pub(crate) early: Volume,
     pub(crate) rate: Volume,
     pub(crate) backlog: Volume,
+    pub(crate) risen: Volume,
     /// The part of `rate` that is known to be in the export too.
     pub(crate) exported: Volume,
     /// How many of them dropped something.
     pub(crate) counters: u32,
+}
+
+impl Counted {
+    pub(crate) fn sure_rate(&self) -> Volume {
+        self.rate.less(self.backlog)
+    }
+
+    /// The part of that which cannot be from an earlier second.
+    pub(crate) fn surely_within(&self) -> Volume {
+        self.added.less(self.early).zip(self.sure_rate(), u64::min)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -66,10 +78,20 @@ impl Entry {
         sum.early += counter.early;
         sum.rate += counter.rate;
         sum.backlog += counter.backlog;
+        sum.risen += counter.risen;
         sum.counters += 1;
         if is_exported {
             sum.exported += counter.rate;
         }
+    }
+
+    /// Whether it has drops that may be from the second before, and exported traffic that their counter does not cover.
+    pub(crate) fn has_drops_beside_export(&self) -> bool {
+        let seen = self.export.iter().flat_map(|export| export.own.iter()).map(|(class, _)| class);
+        let seen = ClassSet::from_iter(seen);
+        self.counted
+            .iter()
+            .any(|it| it.surely_within() != it.sure_rate() && !seen.without(it.classes).is_empty())
     }
 
     pub(crate) fn read_inner_rows(&mut self, shard: ShardId, traffic: ByClass) {
@@ -98,6 +120,7 @@ impl Entry {
         old.judged.raise(&new.judged);
         old.hit.raise(&new.hit);
         old.judged_hit.raise(&new.judged_hit);
+        old.lacks_senders &= new.lacks_senders;
         old.lacking = old.lacking.into_iter().chain(new.lacking).reduce(f32::min);
         for member in new.busiest {
             let is_within = |(level, traffic): &(_, ByClass), (other, bound): &(_, ByClass)| {

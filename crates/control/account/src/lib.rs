@@ -15,6 +15,8 @@ mod effect;
 mod entry;
 mod intake;
 mod second;
+mod shown;
+mod spans;
 mod totals;
 mod verdict;
 

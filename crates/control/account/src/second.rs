@@ -15,6 +15,7 @@
 use floodwall_model::{Bounds, ByClass, Class, ClassLimit, ClassSet, Volume};
 
 use crate::entry::{Counted, Entry, Place};
+use crate::spans::{self, Together};
 
 /// Drops of so many times the matched export are more than sampling explains.
 const UNEXPLAINED: f64 = 1.1;
@@ -23,6 +24,8 @@ const UNEXPLAINED: f64 = 1.1;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Second {
     pub(crate) entry: Entry,
+    /// What the routers exported in the second before, if its counters' spans may hold any of that.
+    pub(crate) seen_before: ByClass,
     /// The classes of which the filter took some from the target, and those of which it hit every packet.
     pub(crate) stopped: ClassSet,
     pub(crate) whole: ClassSet,
@@ -87,7 +90,8 @@ impl Second {
 
     /// The rate at which the edges dropped. A counter that was read late does not raise its lower end.
     pub fn dropping(&self) -> Bounds {
-        let least = self.counters().map(|it| it.rate.less(it.backlog)).sum();
+        let dropped = Together::of(self.counters(), |_| Volume::ZERO);
+        let least = spans::least(dropped.in_span, dropped.sum);
         Bounds { least, most: self.is_counted().then(|| self.counters().map(|it| it.rate).sum()) }
     }
 
@@ -234,14 +238,15 @@ impl Second {
         if self.unexported.is_some() {
             return seen.sum(classes);
         }
-        let (mut covered, mut dropped, mut edges) = (ClassSet::NONE, Volume::ZERO, 0);
-        for it in self.counters().filter(|it| it.classes.without(classes).is_empty() && is_its_own(it)) {
-            dropped += it.rate.less(it.backlog).less(self.inner_rows_in(it));
-            (covered, edges) = (covered | it.classes, edges.max(it.counters as usize));
-        }
-        let matched = seen.sum(covered);
-        seen.sum(classes.without(covered))
-            + matched.larger(dropped + self.passed(matched, edges.min(self.edges)))
+        let counters = self.counters().filter(|it| it.classes.without(classes).is_empty() && is_its_own(it));
+        let covered = counters.clone().fold(ClassSet::NONE, |all, it| all | it.classes);
+        let edges = counters.clone().map(|it| it.counters as usize).max().unwrap_or(0);
+        let (matched, dropped) = (seen.sum(covered), Together::of(counters, |it| self.inner_rows_in(it)));
+        let passed = self.passed(matched, edges.min(self.edges));
+        let [others, before] = [seen, &self.seen_before].map(|it| it.sum(classes.without(covered)));
+        let with_export = |dropped: Volume| others + matched.larger(dropped + passed);
+        let in_span = others.zip(before, u64::min) + dropped.in_span + passed;
+        spans::least(in_span.larger(with_export(dropped.in_second)), with_export(dropped.sum))
     }
 
     /// The most that it was, going by what has been reported. `beside` is the part of the drops that is other traffic.

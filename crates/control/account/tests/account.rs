@@ -3,6 +3,7 @@
 use floodwall_account::{Account, Answer, Ceiling, Effect, Terms, Verdict, Wide};
 use floodwall_model::*;
 use floodwall_wire::drops::{Counter, Dropped, Drops, Scope, Total, rule_mark};
+use floodwall_wire::edge::Counting;
 use floodwall_wire::reading::{CarrierNews, Carriers, Export, Reading, Readings};
 use ipnet::IpNet;
 use proptest::prelude::*;
@@ -77,6 +78,7 @@ fn line(target: &str, scope: Scope, count: u64, total: u64) -> Dropped {
         added: packets(count),
         rate: packets(count),
         backlog: Volume::ZERO,
+        risen: packets(count),
         early: Volume::ZERO,
     };
     let total = Total { rule: rule_mark(target), since: 0, volume: packets(total) };
@@ -255,4 +257,87 @@ fn a_rule_that_becomes_a_cover_takes_the_carriers_of_the_rules_that_it_replaces(
     account.handle_replacement(net(HOST), net(SUBNET));
     account.handle_end(net(HOST), HOST, 2);
     assert_eq!(account.carriers(net(SUBNET)).unwrap().exporters, [7, 9]);
+}
+
+/// Each second from 1 on has what the host's routers export, and what two edges post of one protocol, once a second. A
+/// second with no export lacks a collector that did not carry the flood.
+fn play(
+    account: &mut Account,
+    (target, protocol): (&str, Protocol),
+    counting: Counting,
+    seconds: &[(Option<(Class, u64)>, [u64; 2])],
+) {
+    let mut before = [0; 2];
+    for (epoch, (seen, posted)) in (1..).zip(seconds.iter().copied()) {
+        for (number, count) in posted.into_iter().enumerate() {
+            let mut lines = vec![line(target, scope(protocol, None), count, count)];
+            let counter = &mut lines[0].counters[0];
+            (counter.early, counter.risen) = (packets(count), packets(count.saturating_sub(before[number])));
+            lines.retain(|_| count > 0);
+            lines.extend((target != HOST).then(|| line(HOST, scope(Protocol::Udp, None), 5, 5)));
+            account.handle_drops(&edge(number), &Drops { counting, ..drops(epoch, lines) });
+        }
+        before = posted;
+        let (more, lacks_senders) = (seen.map(|_| Volume::ZERO), seen.is_none());
+        let quiet = Export { more, lacking: Some(0.0), lacks_senders, ..Export::default() };
+        let own = ByClass::from_iter(seen.map(|(class, count)| (class, packets(count))));
+        let exports = [(HOST, quiet.clone()), (target, Export { judged: own.clone(), own, ..quiet })];
+        let readings = exports.into_iter().skip(usize::from(target == HOST));
+        let readings = readings.map(|(it, export)| Reading { target: net(it), export, ..Reading::default() });
+        account.handle_readings(0, Readings { epoch, readings: readings.collect(), ..Readings::default() });
+    }
+}
+
+fn verdict(account: &Account, (target, epoch): (&str, Epoch), classes: ClassSet, pps: u64) -> Verdict {
+    let on = ClassLimit { classes, limit: Limit { pps, ..Limit::NONE } };
+    let ceilings = vec![Ceiling { on, each: None, is_crossed: true }];
+    account.judge(net(target), epoch, &Terms { ceilings, flooded: classes, peak: Volume::ZERO })
+}
+
+/// The host gets 400 packets a second throughout.
+#[test]
+fn traffic_that_moves_to_another_class_or_edge_is_not_in_a_lower_bound_twice() {
+    let [nothing, icmp] = [0, 400].map(|count| Some((Class::Icmp, count)));
+    for moved in [(icmp, [130, 0]), (nothing, [400, 300])] {
+        let mut account = account(2);
+        play(&mut account, (HOST, Protocol::Udp), Counting::Device, &[(nothing, [400, 0]), moved]);
+        let second = account.second(net(HOST), 2);
+        let Bounds { least, most } = second.offered(ClassSet::ALL);
+        assert_eq!(least, packets(400));
+        assert!(most.unwrap().packets > 400 && second.dropping().least.packets <= 400);
+    }
+}
+
+#[test]
+fn steady_traffic_of_two_classes_and_edges_adds_up_exactly() {
+    let mut account = account(2);
+    play(&mut account, (HOST, Protocol::Udp), Counting::Device, &[(Some((Class::Icmp, 200)), [400, 300]); 2]);
+    assert_eq!(account.second(net(HOST), 2).offered(ClassSet::ALL), Bounds::exactly(packets(900)));
+}
+
+/// The usual TCP that the rule drops is exported too, and its last drops are posted in a second that has no export.
+#[test]
+fn the_last_drops_of_exported_traffic_are_no_hidden_flood_unless_other_routers_may_have_them() {
+    for (counting, last, is_quiet) in [
+        (Counting::Device, [330, 0], true),
+        (Counting::Device, [0, 330], false),
+        (Counting::Routers, [330, 0], false),
+    ] {
+        let (mut account, tcp) = (account(2), |count| Some((Class::Tcp, count)));
+        let seconds = [(tcp(400), [400, 0]), (tcp(400), [400, 0]), (tcp(0), last)];
+        play(&mut account, (SUBNET, Protocol::Tcp), counting, &seconds);
+        let verdict = verdict(&account, (SUBNET, 3), Class::Syn.into(), 250);
+        assert_eq!(verdict == Verdict::Quiet, is_quiet, "{counting:?}, {last:?}: {verdict:?}");
+    }
+}
+
+#[test]
+fn a_wider_rules_exported_drops_hold_no_host_while_their_collector_is_away_unless_they_rise() {
+    let held = Verdict::UnderWider(net(SUBNET));
+    for (meanwhile, expected) in [([150, 0], Verdict::Quiet), ([0, 150], held.clone()), ([300, 0], held)] {
+        let mut account = account(2);
+        let seconds = [&[(Some((Class::Tcp, 150)), [150, 0]); 2][..], &[(None, meanwhile); 12]].concat();
+        play(&mut account, (SUBNET, Protocol::Tcp), Counting::Device, &seconds);
+        assert_eq!(verdict(&account, (HOST, 14), ClassSet::ALL, 100), expected, "{meanwhile:?}");
+    }
 }

@@ -84,11 +84,13 @@ fn busier(a: Bounds, b: Bounds) -> Bounds {
 pub struct Curve(pub BTreeMap<Epoch, CurveSecond>);
 
 impl Curve {
-    /// What was dropped between a second's start and its end. That lies between the rates of the two readings around its end.
+    /// What was dropped between a second's start and its end. That lies between the rates of the two readings around its end,
+    /// so it has no upper end until the next second has been counted.
     pub fn dropped_in(&self, epoch: Epoch) -> Bounds {
-        let own = self.0.get(&epoch).unwrap_or(&CurveSecond::UNKNOWN);
-        let next = self.0.get(&(epoch + 1)).filter(|next| own.early + next.early != Volume::ZERO);
-        let Some(next) = next else { return own.dropping };
+        let [own, next] = [epoch, epoch + 1].map(|it| self.0.get(&it).unwrap_or(&CurveSecond::UNKNOWN));
+        if own.early + next.early == Volume::ZERO {
+            return Bounds { most: next.dropping.most.and(own.dropping.most), ..own.dropping };
+        }
         let smaller = |a: Volume, b: Volume| a.zip(b, u64::min);
         let reach = own.dropped + next.early;
         let between = smaller(own.dropping.least, next.dropping.least);

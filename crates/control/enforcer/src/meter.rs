@@ -29,6 +29,8 @@ pub(crate) struct Meter {
     rate: Volume,
     /// The same without backlogs.
     sure_rate: Volume,
+    /// What that was in the second before.
+    sure_before: Volume,
     added: Volume,
     /// When the first of that was reported, and how much it was.
     early: Option<(Instant, Volume)>,
@@ -108,8 +110,9 @@ impl Meter {
             (rate, sure) = (last.during(SECOND_US), last.during(SECOND_US));
         }
         let backlog = rate.zip(sure, u64::saturating_sub);
+        let risen = sure.less(std::mem::replace(&mut self.sure_before, sure));
         let early = self.early.take().map_or(Volume::ZERO, |(_, early)| early);
-        (added + rate != Volume::ZERO).then_some(Counter { scope, rate, backlog, added, early })
+        (added + rate != Volume::ZERO).then_some(Counter { scope, rate, backlog, risen, added, early })
     }
 }
 
@@ -204,8 +207,9 @@ mod tests {
     fn a_rise_shows_whole_in_the_first_report_that_covers_it() {
         let mut meter = Meter::default();
         measure(&mut meter, [(1300, 100), (2300, 100)]);
-        let Counter { rate, backlog, .. } = measure(&mut meter, [(3295, 400)]);
-        assert_eq!(rate.less(backlog).packets, 400);
+        let Counter { rate, backlog, risen, .. } = measure(&mut meter, [(3295, 400)]);
+        assert_eq!([rate.less(backlog).packets, risen.packets], [400, 300]);
+        assert_eq!(measure(&mut meter, [(4295, 200)]).risen, Volume::ZERO);
     }
 
     #[test]

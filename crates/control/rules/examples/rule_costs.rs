@@ -124,8 +124,14 @@ fn count(rules: usize, edges: usize, seconds: u32) {
         let context = context(&ledger, &plans, now, instant);
         counting.time(|| counts.handle_time(&mut account, &plan, now, instant));
         decider.follow_ledger(context);
-        let counter =
-            Counter { scope: Scope::WHOLE, added: rate, rate, backlog: Volume::ZERO, early: Volume::ZERO };
+        let counter = Counter {
+            scope: Scope::WHOLE,
+            added: rate,
+            rate,
+            backlog: Volume::ZERO,
+            risen: Volume::ZERO,
+            early: Volume::ZERO,
+        };
         let total = Total { volume: rate.times(second as f64), ..Total::default() };
         let line = |target| Dropped { target, is_provisional: false, total, counters: [counter].into() };
         let filters = ledger.rules().map(|rule| line(rule.target())).collect();

@@ -15,18 +15,6 @@ fn known_issue_a_window_settles_in_time_though_a_collector_dies_twice() {
 }
 
 #[test]
-#[should_panic(expected = "drops are within their bounds")]
-fn known_issue_a_curves_drops_are_unknown_before_a_lost_report() {
-    assert_eq!(run(4_010_500_307).violations, []);
-}
-
-#[test]
-#[should_panic(expected = "records: what was sent is within its bounds")]
-fn known_issue_a_records_second_adds_no_drops_from_the_one_before() {
-    assert_eq!(run(4_010_500_278).violations, []);
-}
-
-#[test]
 #[should_panic(expected = "has yet to learn of shard")]
 fn known_issue_a_controller_on_an_old_disk_serves_saved_minutes() {
     assert_eq!(run(500_085).violations, []);
@@ -54,10 +42,4 @@ fn known_issue_narrower_matches_release_no_flood() {
 #[should_panic(expected = "P1: a rule widens within 1 s")]
 fn known_issue_a_second_vector_is_blocked_in_time() {
     assert_eq!(run(5_000_500_487).violations, []);
-}
-
-#[test]
-#[should_panic(expected = "P3: a rule ends within five seconds")]
-fn known_issue_a_rule_ends_in_time_behind_posted_counters() {
-    assert_eq!(run(4_010_500_331).violations, []);
 }

@@ -8,6 +8,7 @@ mod moves;
 mod newcomers;
 mod outages;
 mod pairs;
+mod readings;
 mod reflectors;
 mod restarts;
 mod rig;

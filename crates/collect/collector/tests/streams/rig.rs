@@ -42,6 +42,8 @@ pub(crate) struct Rig {
     pub(crate) classes: ClassSet,
     /// The most packets that any replica has read for a ruled target in one second, and that second.
     pub(crate) peak: (u64, i64),
+    /// The lowest upper end that any replica has given each second's packets.
+    pub(crate) at_most: BTreeMap<i64, u64>,
 }
 
 pub(crate) fn one_router(exports: &[Export], kind: ExportKind) -> Router {
@@ -117,6 +119,7 @@ impl Rig {
             crossed_at: None,
             classes: ClassSet::NONE,
             peak: (0, 0),
+            at_most: BTreeMap::new(),
         }
     }
 
@@ -157,6 +160,11 @@ impl Rig {
                 Ok(Event::Message(_, Message::Evidence(Evidence::Readings(all)))) => {
                     let packets = all.readings.iter().map(|it| it.export.own.sum(ClassSet::ALL).packets);
                     self.peak = self.peak.max((packets.max().unwrap_or(0), all.epoch - self.start.1.epoch()));
+                    for export in all.readings.iter().map(|it| &it.export) {
+                        let Some(more) = export.more else { continue };
+                        let known = self.at_most.entry(all.epoch - self.start.1.epoch()).or_insert(u64::MAX);
+                        *known = (export.own.sum(ClassSet::ALL) + more).packets.min(*known);
+                    }
                 }
                 Ok(_) => {}
                 Err(_) if next == ms => return None,

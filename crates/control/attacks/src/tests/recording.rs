@@ -233,6 +233,18 @@ fn the_truth_lies_between_the_ends_of_every_figure_whenever_in_the_second_the_dr
     }
 }
 
+/// A pulse that begins just after a post is all in the next.
+#[test]
+fn a_seconds_drops_have_no_upper_end_until_the_next_second_has_been_counted() {
+    let mut controller = Controller::under_attack();
+    controller.play(START..START + 10, |_| Traffic::default());
+    controller.play(START + 11..START + 20, |_| Traffic::default());
+    controller.end(START + 20);
+    let curve = controller.get(1).curve;
+    let drops = [8, 9].map(|age| curve.dropped_in(START + age));
+    assert_eq!(drops, [Bounds::exactly(packets(0)), Bounds::UNKNOWN]);
+}
+
 #[test]
 fn what_a_flow_cache_shows_before_the_detection_adds_to_what_is_dropped_after_it() {
     let mut controller = Controller::new();

@@ -179,6 +179,7 @@ impl Controller {
     }
 
     pub(super) fn play(&mut self, seconds: Range<Epoch>, traffic: impl Fn(Epoch) -> Traffic) {
+        let mut last_dropped: Vec<(ClassSet, u64)> = Vec::new();
         for epoch in seconds {
             let Traffic { seen, dropped, total, is_posted } = traffic(epoch - START);
             self.account.handle_time(epoch + 2, self.plans.newest());
@@ -186,11 +187,14 @@ impl Controller {
             let export = Export { own, more: Some(Volume::ZERO), lacking: Some(0.0), ..Export::default() };
             let readings = vec![Reading { target: target(), export, ..Reading::default() }];
             self.account.handle_readings(0, Readings { epoch, readings, ..Readings::default() });
+            let earlier = std::mem::replace(&mut last_dropped, dropped.clone());
+            let before = |classes| earlier.iter().find(|it| it.0 == classes).map_or(0, |it| it.1);
             let counters = dropped.iter().map(|&(classes, count)| Counter {
                 scope: Scope { classes, cell: None },
                 added: packets(count),
                 rate: packets(count),
                 backlog: Volume::ZERO,
+                risen: packets(count.saturating_sub(before(classes))),
                 early: packets(if is_posted { count } else { 0 }),
             });
             let total = Total { rule: rule_mark("r1"), since: START, volume: packets(total) };

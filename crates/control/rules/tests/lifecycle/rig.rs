@@ -148,6 +148,7 @@ fn dropped(target: IpNet, count: u64, backlog: u64, total: Total) -> Dropped {
         added: packets(count),
         rate: packets(count),
         backlog: packets(backlog),
+        risen: packets(count - backlog),
         early: Volume::ZERO,
     };
     Dropped { target, is_provisional: false, total, counters: [counter].into() }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use floodwall_attacks::{CurveSecond, Head, Merged, Search, Steps, Unanswered};
-use floodwall_model::{Bounds, Class, Epoch, NodeName, Protocol, Time, Volume};
+use floodwall_model::{Class, Epoch, NodeName, Protocol, Time, Volume};
 use floodwall_rules::{EdgeState, EdgeView};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -297,32 +297,38 @@ pub(super) async fn find(api: &Api, id: &str, query: CurveQuery) -> Result<Optio
     if !(1..=Steps::MOST).contains(&points) {
         return Err(Error::Invalid(format!("`points` is from 1 to {}", Steps::MOST)));
     }
+    let mut steps = Steps::default();
     let choose = |all: std::ops::Range<Epoch>| {
         let from = query.from.unwrap_or(all.start).clamp(all.start, all.end);
-        Steps::over(from..query.to.unwrap_or(all.end).clamp(from, all.end), points)
+        steps = Steps::over(from..query.to.unwrap_or(all.end).clamp(from, all.end), points);
+        // A second's last drops are counted in the next.
+        Steps { epochs: from..steps.epochs.end + Epoch::from(steps.step == 1), ..steps }
     };
     let Merged { value, unheard } = api.attacks.get(id, choose).await?;
-    let Some((record, steps)) = value else { return Ok(None) };
+    let Some((record, _)) = value else { return Ok(None) };
     let story = story_of(&record)?;
     let details = record.details.unwrap_or_default();
     let edges =
         details.edges.into_iter().map(|(name, at)| EdgeDrops { name, dropped: at.dropped, peak: at.peak });
     let mut edges: Vec<_> = edges.collect();
     edges.sort_by_key(|edge| std::cmp::Reverse(edge.dropped.packets));
+    let is_alert = record.head.gist.is_alert;
     let curve = steps.epochs.step_by(steps.step as usize).map(|epoch| {
         let second = record.curve.0.get(&epoch).copied().unwrap_or(CurveSecond::UNKNOWN);
-        let (dropped, dropped_at_most) = match record.curve.dropped_in(epoch) {
-            Bounds { least, most: Some(most) } if steps.step == 1 => {
-                (Some(least), Some(most).filter(|most| !most.within(least.times(STEADY))))
-            }
-            _ => (known(second.dropping), None),
+        let has_next = record.head.ended_at.is_none_or(|at| epoch < at.epoch());
+        let bounds = match steps.step == 1 && has_next && !is_alert {
+            true => record.curve.dropped_in(epoch),
+            false => second.dropping,
         };
+        let dropped = known(bounds);
+        let is_apart = |most: &Volume| !most.within(bounds.least.times(STEADY));
+        let dropped_at_most = bounds.most.filter(is_apart);
         CurvePoint {
             epoch,
             seen: known(second.seen),
             dropped_at_most,
             dropped: dropped.filter(|it| !record.head.totals.lacks_drops || *it != Volume::ZERO),
-            complete: second.is_complete(),
+            complete: second.is_complete() && bounds.most.is_some(),
         }
     });
     let mut attack = [Attack::new(&record.head, &story)];

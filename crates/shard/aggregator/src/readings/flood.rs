@@ -27,6 +27,9 @@ pub(super) struct Flood {
     /// The first second that is read, and the first of which the detector has all that the collectors had.
     pub(super) from: Epoch,
     pub(super) whole_from: Epoch,
+    /// The number of a watch that has asked for it, and the first second that every collector is known to have sent.
+    pub(super) watch: u32,
+    backfilled_from: Option<Epoch>,
     /// The last second that is read, once its rule has ended or its target has left this shard.
     pub(super) until: Option<Epoch>,
     /// Those that have been proved, or that its rule has matched.
@@ -63,6 +66,15 @@ fn insert(marks: &mut Vec<Mark>, mark: Mark) -> bool {
 impl Flood {
     pub(super) fn new(whole_from: Epoch) -> Self {
         Self { from: whole_from, whole_from, ..Self::default() }
+    }
+
+    /// Whether every collector's sums of it reach back to a second.
+    pub(super) fn has_backfill(&mut self, (target, epoch): (IpNet, Epoch), sources: &Sources) -> bool {
+        let is_sent = |id: &CollectorId| sources.detector.has_backfill(*id, (target, self.watch), epoch);
+        if self.backfilled_from.is_none_or(|from| epoch < from) && sources.collectors.iter().all(is_sent) {
+            self.backfilled_from = Some(epoch);
+        }
+        self.backfilled_from.is_some_and(|from| from <= epoch)
     }
 
     /// Who carried it, and the last second in which it may have been seen.

@@ -16,7 +16,7 @@ const MOST_UNRULED: usize = 2000;
 /// Such a flood is read until it has had this many quiet seconds in a row, by when its alert has ended.
 const UNRULED_SECONDS: Epoch = 72;
 /// Collectors send at least this many earlier seconds of a target that comes to be watched.
-pub(super) const BACKFILLED_SECONDS: Epoch = 3;
+const BACKFILLED_SECONDS: Epoch = 3;
 /// A flood is read from this many seconds before it was first over a limit.
 const LEAD_SECONDS: Epoch = 3;
 /// A target is kept for this long after its last second's window has settled.
@@ -60,7 +60,7 @@ impl Floods {
             detector.set_reading(target, true);
             self.networks.extend((!is_host(target)).then_some((target, ())));
             let mut flood = Flood::new(now - BACKFILLED_SECONDS);
-            flood.onset = detector.onset(target);
+            (flood.watch, flood.onset) = (detector.watch_number(), detector.onset(target));
             flood.from = flood.onset.map_or(flood.from, |onset| flood.from.min(onset - LEAD_SECONDS));
             flood.until = Some(flood.from - 1);
             flood

@@ -96,6 +96,7 @@ impl Mending {
             inner_attacks: cells.inner_attacks() as u32,
             judged: whole.unwrap_or(&own).clone(),
             lacking: whole.and(*lacking),
+            lacks_senders: true,
             own,
             ..Export::default()
         }

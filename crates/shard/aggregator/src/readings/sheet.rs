@@ -10,10 +10,10 @@ use floodwall_wire::query::Status;
 use floodwall_wire::reading::{CustomerExport, Export, Reading, Readings};
 use ipnet::IpNet;
 
-use super::absences::Absence;
+use super::absences::{Absence, Kind};
 use super::doubt::Doubt;
 use super::flood::Flood;
-use super::floods::{BACKFILLED_SECONDS, Floods};
+use super::floods::Floods;
 use super::mending::{Lacking, Mending};
 use super::{Read, Sources};
 use crate::window::Window;
@@ -120,13 +120,10 @@ impl<'a> Sheet<'a> {
             Some(_) if flood.doubted.contains(&epoch) => flood.doubted.remove(epoch..epoch + 1),
             Some(_) => {}
         }
-        // A collector that was cut off before the watch has sent no sums of the seconds before that either.
-        let lacks_backfill = window.status == Status::Complete
-            && (epoch + 1..sources.epoch.min(flood.whole_from + BACKFILLED_SECONDS + 1)).any(|later| {
-                sources.collectors.iter().any(|it| sources.detector.has_heard(*it, later) != Some(true))
-            });
+        let is_short = window.status == Status::Complete
+            && (!flood.has_backfill((target, epoch), sources) || sources.detector.lacks_copy(target, epoch));
         let has_all_alarms = is_watched
-            && !lacks_backfill
+            && !is_short
             && !sources.detector.has_forgotten(target, epoch)
             && !self.absences.iter().any(|it| it.is_counted);
         if is_flooded && window.status != Status::Complete {
@@ -153,6 +150,8 @@ impl<'a> Sheet<'a> {
             inner_attacks: cells.inner_attacks() as u32,
             judged: ByClass::from_iter(judged.into_iter().chain(unheard)),
             lacking: lacking.filter(|_| is_watched),
+            lacks_senders: !is_watched
+                || self.absences.iter().any(|it| it.is_whole() && it.kind != Kind::Awaited),
             busiest: seen.busiest.into_iter().map(|(level, it)| (level, it.into_iter().collect())).collect(),
         };
         let carriers = flood.poll_news(sources.epoch);

@@ -26,6 +26,8 @@ pub(super) struct AlarmStream {
     pub(super) read_at: Time,
     pub(super) heard_at: Time,
     pub(super) answered: u32,
+    /// Its recent answers, each with a time of reading by which it had been given.
+    answers: VecDeque<(u32, Time)>,
     /// The time of arrival back to which its backfills have been able to reach.
     pub(super) kept_from: Time,
     /// The times of reading before its alarms began, or of their last break or hole.
@@ -42,6 +44,14 @@ pub(super) struct AlarmStream {
 }
 
 impl AlarmStream {
+    fn note_answer(&mut self, number: u32) {
+        self.answered = number;
+        self.answers.push_back((number, self.read_at));
+        while self.answers.get(1).is_some_and(|(_, at)| self.read_at.ms_since(*at) >= BREAKS.0) {
+            self.answers.pop_front();
+        }
+    }
+
     fn is_present(&self, now: Time) -> bool {
         !self.is_lost && now.ms_since(self.heard_at) <= PRESENT_MS
     }
@@ -93,7 +103,15 @@ impl Collectors {
         }
         (stream.read_at, stream.heard_at) = (alarm.read_at, now);
         stream.kept_from = alarm.read_at.plus_ms(-1000 * i64::from(alarm.kept_seconds));
-        stream.answered = answered.unwrap_or(stream.answered);
+        if let Some(number) = answered {
+            stream.note_answer(number);
+        }
+    }
+
+    /// A time of reading by which a collector had carried out a watch.
+    pub(super) fn answered_at(&self, id: CollectorId, number: u32) -> Option<Time> {
+        let answers = &self.streams.get(usize::from(id))?.answers;
+        answers.get(answers.partition_point(|(answered, _)| *answered < number)).map(|(_, at)| *at)
     }
 
     /// Whether a replica that is behind leaves out a collector's newest alarm. Once they are too old to start a rule, it

@@ -100,6 +100,7 @@ struct Heard {
     /// Its newest time of sending: now, at the last ageing and at the one before.
     sent: [Option<Slice>; 3],
     idle: u8,
+    is_spare: bool,
 }
 
 /// How a feed stands to the others.
@@ -171,8 +172,13 @@ impl Copies {
         }
     }
 
-    fn rivals(&self, feed: Feed) -> impl Iterator<Item = (Feed, Slice)> {
+    pub(super) fn rivals(&self, feed: Feed) -> impl Iterator<Item = (Feed, Slice)> {
         self.shared.get(&feed).into_iter().flat_map(|standing| standing.rivals.iter().copied())
+    }
+
+    /// Whether its collector left it out of its totals when it last sent sums.
+    pub(super) fn is_spare(&self, feed: Feed) -> bool {
+        self.feeds.get(&feed).is_some_and(|heard| heard.is_spare)
     }
 
     pub(super) fn has_any_at(&self, collector: CollectorId) -> bool {
@@ -193,11 +199,10 @@ impl Copies {
 
     /// Notes the newest slice in which a run's sums were sent. Returns the last in which sums were sent that a rival had
     /// seconds ago, and may have been folded.
-    pub(super) fn note(&mut self, source: Source, collector: CollectorId, sent: Slice) -> Option<Slice> {
-        let feed = Feed::new(source, collector);
+    pub(super) fn note(&mut self, feed: Feed, is_spare: bool, sent: Slice) -> Option<Slice> {
         let own = self.feeds.entry(feed).or_default();
         let is_new = own.sent[0].is_none();
-        (own.sent[0], own.idle) = (own.sent[0].max(Some(sent)), 0);
+        (own.sent[0], own.idle, own.is_spare) = (own.sent[0].max(Some(sent)), 0, is_spare);
         if is_new {
             let family: Vec<_> = self.feeds.range(feed.family()).map(|(kin, _)| *kin).collect();
             family.into_iter().for_each(|kin| self.review(kin));
@@ -219,7 +224,7 @@ impl Copies {
     }
 
     /// The copies that do not count among a log's recent pieces.
-    fn left_out(&self, log: &Log) -> HashSet<Feed> {
+    pub(super) fn left_out(&self, log: &Log) -> HashSet<Feed> {
         if self.shared.is_empty() {
             return HashSet::default();
         }
@@ -231,8 +236,10 @@ impl Copies {
         for (feed, (_, own)) in packets {
             let Some(Standing { rivals, elders }) = self.shared.get(feed) else { continue };
             let mut rivals = rivals.iter().filter_map(|(rival, _)| packets.get_key_value(rival));
-            left_out
-                .extend(rivals.any(|(rival, (_, theirs))| (theirs, feed) > (own, rival)).then_some(*feed));
+            let rank = |feed: &Feed| (self.is_spare(*feed), *feed);
+            let is_outweighed = rivals
+                .any(|(rival, (_, theirs))| theirs > own || (theirs == own && rank(rival) < rank(feed)));
+            left_out.extend(is_outweighed.then_some(*feed));
             newcomers.extend((!elders.is_empty()).then_some((feed, (own, elders))));
         }
         for (feed, (own, elders)) in newcomers {

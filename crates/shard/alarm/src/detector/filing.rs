@@ -203,6 +203,9 @@ impl Detector {
         if let Some(totalled) = totalled.filter(|_| !is_spare) {
             self.tree.mute(totalled, &piece.share);
         }
+        if is_spare && totalled.is_some() {
+            self.tree.nodes[place].log.refused.note(piece);
+        }
         totalled.is_none()
     }
 

@@ -9,10 +9,12 @@ use floodwall_wire::alarm::Tag;
 use ipnet::IpNet;
 use itertools::Itertools;
 use prefetch_index::prefetch_index;
+use rangemap::RangeSet;
 
 use super::copies::Copies;
 use super::outline::{Outline, STRIDE};
 use super::series::{Age, Amount, Grade, Piece, Series, Share, Slice, extent, second_of, slices_of};
+use super::shortfall::Refused;
 pub(super) use crate::HORIZON;
 use crate::SECOND;
 use crate::combiner::Combiner;
@@ -55,6 +57,10 @@ pub(super) struct Log {
     folds: u8,
     /// Some of the past before this slice has been forgotten early.
     pub(super) forgot_before: Option<Slice>,
+    /// The slices in which the past lacks what only a copy that was left out had.
+    pub(super) short: RangeSet<Slice>,
+    /// Those in which it has been refused a spare copy's pieces.
+    pub(super) refused: Refused,
 }
 
 impl Log {
@@ -147,6 +153,8 @@ impl Log {
     /// every two seconds.
     pub(super) fn fold(&mut self, copies: &Copies, now: Slice, part_of: impl Fn(&Piece) -> IpNet) {
         if let Some(is_rival) = copies.rivals_of_first(self, self.marks[0]) {
+            let short = copies.unmatched(self, Slice::MIN..Slice::MAX, &is_rival);
+            self.short.extend(short);
             self.take(is_rival);
         }
         let due = self.marks[0];
@@ -159,6 +167,7 @@ impl Log {
         if self.folds == 0 {
             self.past.iter_mut().for_each(|past| past.coarsen(now));
             self.past.retain(|past| !past.shares.is_empty());
+            self.short.remove(Slice::MIN..now - HORIZON);
         }
         if self.recent.len() < self.recent.capacity() / 4 {
             self.recent.shrink_to(2 * self.recent.len());

@@ -10,7 +10,7 @@ use super::filing::{Arrival, LARGE_BATCH, Terms};
 use super::log::HORIZON;
 use super::series::{Age, Amount, Grade, Piece, Share, Slice};
 use super::warmth::Warm;
-use super::{CollectorId, Detector};
+use super::{CollectorId, Detector, Feed};
 use crate::{BACKFILL_MS, QUARTER, backfill_ms, bits_of, likely_place, slice_of};
 
 /// How far ahead of the present traffic is believed.
@@ -47,7 +47,8 @@ impl Detector {
             if run.sieve.plan <= self.plans.newest().version {
                 self.sifted_at = self.sifted_at.max(self.time(arrived).min(self.now));
             }
-            let (had, first) = (self.tree.copies.note(run.source, collector, sent), pieces.len());
+            let (feed, is_spare) = (Feed::new(run.source, collector), alarm.spare.contains(&run.source));
+            let (had, first) = (self.tree.copies.note(feed, is_spare, sent), pieces.len());
             self.add_sums((collector, run, read), &run.sums.v4, &mut pieces);
             self.add_sums((collector, run, read), &run.sums.v6, &mut pieces);
             self.admission.backfilled += if run.is_backfill { pieces.len() - first } else { 0 };

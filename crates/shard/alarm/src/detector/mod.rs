@@ -30,6 +30,7 @@ mod recall;
 mod repeat;
 mod series;
 mod shapes;
+mod shortfall;
 mod spares;
 mod summary;
 mod sure;

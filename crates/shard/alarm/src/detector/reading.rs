@@ -241,7 +241,7 @@ impl Detector {
         each.min().map(|end| self.time(end - 1).epoch())
     }
 
-    fn slices_of(&self, epoch: Epoch) -> Range<Slice> {
+    pub(super) fn slices_of(&self, epoch: Epoch) -> Range<Slice> {
         let start = self.slice(Time::start_of(epoch));
         start..start + SECOND
     }

@@ -211,7 +211,7 @@ impl Tree {
     }
 
     /// The prefixes whose logs can hold a target's traffic.
-    fn logs(&self, target: IpNet, row: &Row) -> impl Iterator<Item = (IpNet, &Node)> {
+    pub(super) fn logs(&self, target: IpNet, row: &Row) -> impl Iterator<Item = (IpNet, &Node)> {
         let inside = [target].into_iter().chain(narrower(&self.order, target));
         let nodes = Self::around(target, row).chain(inside).filter_map(|it| Some((it, self.nodes.get(&it)?)));
         let row = row.prefix;
