@@ -73,6 +73,7 @@ the sketch. The files follow the data's path.
 - [Counting quiet seconds](quiet-counting.md), by shares that are now gone
 - [One account of each attack, and doubt without estimates](account.md)
 - [The account against known floods](account-checked.md)
+- [Figures of different spans, and seconds that only seem whole](whole-seconds.md)
 - [Two ends for every figure, and a look that lets nothing through](two-ends.md)
 - [A customer's token sees only what has been opened to it](customers-tokens.md)
 - [When the rule budget is short](rule-budget.md)
