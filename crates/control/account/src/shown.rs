@@ -16,20 +16,21 @@ use crate::edges::Edges;
 const MOST_SECONDS: Epoch = 60;
 
 impl Book {
-    /// The most that its filter dropped out of sight in a second, by the seconds before. `None` if those say nothing.
-    pub(crate) fn hidden_by_earlier(&self, epoch: Epoch, edges: &Edges) -> Option<Volume> {
+    /// The most of some classes that its filter dropped out of sight in a second, by the seconds before. `None` if those say
+    /// nothing.
+    pub(crate) fn hidden_by_earlier(&self, epoch: Epoch, classes: ClassSet, edges: &Edges) -> Option<Volume> {
         let mut later = self.second(epoch, edges);
-        let all: Volume = later.counters().map(|it| it.rate).sum();
-        let mut risen: Volume = later.counters().map(|it| it.backlog).sum();
+        let all: Volume = later.counters_of(classes).map(|it| it.rate).sum();
+        let mut risen: Volume = later.counters_of(classes).map(|it| it.backlog).sum();
         let (mut most, mut heard) = (all, 0);
         for before in (epoch - MOST_SECONDS..epoch).rev() {
-            risen += later.counters().map(|it| it.risen).sum();
+            risen += later.counters_of(classes).map(|it| it.risen).sum();
             let is_by_devices = later.is_closed && !edges.roll(before + 1).has_many_routers();
             if !is_by_devices || heard == HINDSIGHT_SECONDS || most.within(risen) {
                 break;
             }
             later = self.second(before, edges);
-            most = later.hidden(ClassSet::ALL).map_or(most, |then| most.zip(then + risen, u64::min));
+            most = later.hidden(classes).map_or(most, |then| most.zip(then + risen, u64::min));
             heard += Epoch::from(later.entry.export.as_ref().is_some_and(|it| !it.lacks_senders));
         }
         (most != all).then_some(most)

@@ -5,8 +5,6 @@
 //! flood, or has never had the chance to show that it did not, stands for all of it while it is silent. Nothing else that is
 //! silent counts.
 
-use std::cell::LazyCell;
-
 use floodwall_model::{ByClass, ClassLimit, ClassSet, Epoch, Level, Limit, NodeName, Volume};
 use floodwall_wire::reading::Export;
 use ipnet::IpNet;
@@ -164,12 +162,13 @@ impl Account {
         let in_part =
             wider.filter_map(|(wider, _)| Some(self.books.get(&wider)?.second(epoch, &self.edges).in_part()));
         let covered = in_part.fold(ClassSet::ALL, ClassSet::without);
-        let by_earlier = LazyCell::new(|| book.hidden_by_earlier(epoch, &self.edges));
         let is_over = |case: &Case<'_>, more| {
             let ClassLimit { classes, limit } = case.ceiling.on;
             let with = |hidden| case.seen.sum(classes) + hidden + case.under_wider(&second)[1];
             reaches(case.most(&second, export, covered) + more, limit)
-                && by_earlier.is_none_or(|hidden| reaches(with(hidden) + more, limit))
+                && book
+                    .hidden_by_earlier(epoch, classes, &self.edges)
+                    .is_none_or(|hidden| reaches(with(hidden) + more, limit))
         };
         if let Some(case) = cases.iter().find(|case| is_over(case, Volume::ZERO)) {
             return self.why_over(case, &second, book, epoch);
@@ -181,8 +180,8 @@ impl Account {
                 let first_over = |looks_back: bool| {
                     let mut hidden = Volume::ZERO;
                     self.hidden_by_wider(target, epoch, classes).find(|(wider, more)| {
-                        let most =
-                            looks_back.then(|| self.books[wider].hidden_by_earlier(epoch, &self.edges));
+                        let most = looks_back
+                            .then(|| self.books[wider].hidden_by_earlier(epoch, classes, &self.edges));
                         hidden += most.flatten().map_or(*more, |most| most.zip(*more, u64::min));
                         is_over(case, hidden)
                     })

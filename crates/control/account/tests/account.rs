@@ -259,14 +259,11 @@ fn a_rule_that_becomes_a_cover_takes_the_carriers_of_the_rules_that_it_replaces(
     assert_eq!(account.carriers(net(SUBNET)).unwrap().exporters, [7, 9]);
 }
 
+type Played = (Option<(Class, u64)>, [u64; 2]);
+
 /// Each second from 1 on has what the host's routers export, and what two edges post of one protocol, once a second. A
 /// second with no export lacks a collector that did not carry the flood.
-fn play(
-    account: &mut Account,
-    (target, protocol): (&str, Protocol),
-    counting: Counting,
-    seconds: &[(Option<(Class, u64)>, [u64; 2])],
-) {
+fn play(account: &mut Account, (target, protocol): (&str, Protocol), counting: Counting, seconds: &[Played]) {
     let mut before = [0; 2];
     for (epoch, (seen, posted)) in (1..).zip(seconds.iter().copied()) {
         for (number, count) in posted.into_iter().enumerate() {

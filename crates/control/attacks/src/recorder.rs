@@ -118,7 +118,12 @@ impl Open {
             let is_shared = (is_taken_over || is_handed_on)
                 && !second.dropped_early().within(second.dropping().least.times(NEXT_DOOR));
             totals.lacks_its_end |= is_shared && !attack.is_alert;
-            let second = if is_shared && is_taken_over { second.surely_within() } else { second };
+            // So does a span that ends in the new owner's first second.
+            let second = match (is_taken_over, is_shared) {
+                (true, true) => second.surely_within(),
+                (true, false) => second.by_amounts(),
+                (false, _) => second,
+            };
             let (mut read, vectors) = limits.read(&second, own, stopped);
             if attack.is_alert {
                 (read.dropping, read.dropped) = (Bounds::exactly(Volume::ZERO), Volume::ZERO);
