@@ -5,22 +5,22 @@
 //! the turn. So a collector that has the turn and finds nothing queued may read the socket itself, and learn
 //! as ever that it is empty.
 
-use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::mpsc::{self, Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use floodwall_udp::{Datagram, Receiver};
 
 /// A chunk is handed over once it has this many bytes, bookkeeping included.
 const CHUNK_BYTES: usize = 128 << 10;
-/// About 128 MiB, which lasts [`LONGEST_WAIT`] at any rate that can be kept up. With all of them full, the kernel's queue
-/// fills and drops.
-const CHUNKS: usize = 768;
-/// No chunk is added while one that has waited this long is still queued, since a longer queue only delays blocks.
-const LONGEST_WAIT: Duration = Duration::from_millis(400);
+/// About 128 MiB. With all of them queued, the kernel's queue fills and drops. That thins every flood, so nothing here bounds
+/// their age: [`crate::shortage`] does, and leaves unbroken stretches.
+const CHUNKS: u32 = 768;
+/// The thread leaves an empty socket alone for this long, and as long again for each so many chunks that wait. A long queue
+/// then has full chunks.
+const NAP: (Duration, u32) = (Duration::from_micros(500), 16);
 
 #[derive(Default)]
 struct Chunk {
@@ -76,13 +76,13 @@ pub(crate) struct Ahead {
 }
 
 impl Ahead {
-    /// The thread leaves an empty socket alone for `nap`.
-    pub(crate) fn start(receiver: &Receiver, nap: Duration) -> io::Result<Self> {
+    /// The thread leaves an empty socket alone for up to `longest_nap`.
+    pub(crate) fn start(receiver: &Receiver, longest_nap: Duration) -> io::Result<Self> {
         let (turn, (queue, queued)) = (Arc::new(Mutex::new(Turn { is_last: false })), channel());
         let (receiver, shared) = (receiver.try_clone()?, turn.clone());
         std::thread::Builder::new()
             .name("receive".into())
-            .spawn(move || read(receiver, &shared, &queue, nap))?;
+            .spawn(move || read(receiver, &shared, &queue, longest_nap))?;
         Ok(Self { turn, queued })
     }
 
@@ -98,27 +98,25 @@ impl Ahead {
     }
 }
 
-fn read(mut receiver: Receiver, turn: &Mutex<Turn>, queue: &Sender<Queued>, nap: Duration) {
+fn read(mut receiver: Receiver, turn: &Mutex<Turn>, queue: &Sender<Queued>, longest_nap: Duration) {
     let (free, freed) = channel();
-    // When each chunk that has not come back was queued.
-    let mut queued_at = VecDeque::<Instant>::new();
+    let (mut waiting, mut spare) = (0, Vec::new());
     loop {
-        let has_room = queued_at.len() < CHUNKS
-            && queued_at.front().is_none_or(|oldest| oldest.elapsed() < LONGEST_WAIT);
-        let returned = if has_room { freed.try_recv().ok() } else { freed.recv().ok() };
-        let mut chunk: Chunk = returned.inspect(|_| _ = queued_at.pop_front()).unwrap_or_default();
+        let awaited = if waiting < CHUNKS { None } else { freed.recv().ok() };
+        spare.extend(awaited.into_iter().chain(freed.try_iter()).inspect(|_| waiting -= 1));
+        let mut chunk: Chunk = spare.pop().unwrap_or_default();
         let turn = turn.lock().unwrap();
         if turn.is_last {
             return;
         }
         let more = fill(&mut chunk, &mut receiver);
-        queued_at.push_back(Instant::now());
+        waiting += 1;
         if queue.send(Queued { chunk, free: free.clone() }).is_err() {
             return;
         }
         drop(turn);
         if !more {
-            std::thread::sleep(nap);
+            std::thread::sleep(longest_nap.min(NAP.0 * (1 + waiting / NAP.1)));
         }
     }
 }
@@ -139,4 +137,32 @@ fn fill(chunk: &mut Chunk, receiver: &mut Receiver) -> bool {
         }
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn a_whole_stretch_is_kept_however_long_it_waits_to_be_read() {
+        let receiver = Receiver::bind(([127, 0, 0, 1], 0).into(), 200_000).unwrap();
+        let router = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        router.connect(receiver.local_addr().unwrap()).unwrap();
+        let ahead = Ahead::start(&receiver, Duration::from_secs(1)).unwrap();
+        let (began, mut sent) = (Instant::now(), 0);
+        while began.elapsed() < Duration::from_millis(900) {
+            sent += router.send(&[0; 1000]).unwrap();
+            while receiver.queue().unwrap().used_bytes > 0 {
+                assert!(began.elapsed() < Duration::from_secs(30), "the thread has stopped reading");
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+        let mut kept = 0;
+        while kept < sent {
+            kept += ahead.queued.recv().unwrap().datagrams().map(|it| it.payload.len()).sum::<usize>();
+        }
+        assert_eq!((kept, receiver.queue().unwrap().drops), (sent, 0));
+    }
 }

@@ -228,6 +228,7 @@ impl Collector {
     /// opens its socket through `set_open`.
     pub(crate) fn handle_read(&mut self, now: Moment, is_empty: bool, set_open: impl FnOnce(bool)) {
         let was_open = self.shortage.is_open();
+        self.intake.overflowed_at.take().into_iter().for_each(|at| self.shortage.handle_overflow(at));
         let hole = self.shortage.handle_read(now, self.intake.read_through, is_empty);
         if self.shortage.is_open() != was_open {
             set_open(!was_open);

@@ -40,6 +40,8 @@ pub(crate) struct Intake {
     pub(crate) read_through: Instant,
     /// The socket's drop count, as far as it has been accounted for.
     drops: u32,
+    /// When that last rose, until the shortage is told.
+    pub(crate) overflowed_at: Option<Instant>,
     /// What arrived before this is not decoded, and so many datagrams have not been.
     skips_until: Instant,
     pub(crate) skipped: u64,
@@ -142,6 +144,7 @@ impl Intake {
             },
             read_through: since.instant,
             drops: 0,
+            overflowed_at: None,
             skips_until: Instant(i64::MIN),
             skipped: 0,
             plans,
@@ -206,7 +209,7 @@ impl Intake {
         // A count from before the reading can be older than one that came on a datagram.
         let new = drops.wrapping_sub(self.drops);
         if new.cast_signed() > 0 {
-            self.drops = drops;
+            (self.drops, self.overflowed_at) = (drops, Some(by));
             self.exporters.handle_socket_drops(new, by);
         }
     }

@@ -19,7 +19,7 @@ const PERIOD: Duration = Duration::from_millis(1500);
 const SHORTEST_STRETCH: Duration = Duration::from_millis(550);
 /// A first hole may end at a period that began this long ago.
 const LATE_START: Duration = Duration::from_millis(100);
-/// A collector is short of time once it is this far behind, unless it will have caught up soon, as after a pause.
+/// A collector is short of time once it is this far behind or its queue overflows, unless it will have caught up soon, as after a pause.
 const LONGEST_LAG: Duration = Duration::from_millis(700);
 const SOON: Duration = Duration::from_secs(4);
 /// Its speed is known after so many reads in a row that did not reach the end, over so long.
@@ -34,6 +34,8 @@ struct Backlog {
     /// When the first ended, and how far it had come.
     from: (Instant, Instant),
     reads: u32,
+    /// The kernel has gone on dropping datagrams since, which it does not after a mere pause.
+    has_overflowed: bool,
 }
 
 #[derive(Default)]
@@ -66,6 +68,11 @@ impl Shortage {
         self.closed_at.is_none()
     }
 
+    /// The kernel was dropping datagrams until this time of arrival. A full queue falls no further behind, however slowly it is read.
+    pub(crate) fn handle_overflow(&mut self, until: Instant) {
+        self.backlog.iter_mut().for_each(|it| it.has_overflowed |= until - it.from.0 >= MEASURED.1);
+    }
+
     /// Takes how far a read has come. Returns the times of arrival of a hole, if reading is to go on from its end.
     pub(crate) fn handle_read(
         &mut self,
@@ -82,18 +89,22 @@ impl Shortage {
             let from = self.closed_at.filter(|at| is_empty || *at < through)?;
             return Some(self.reopen(from, now));
         }
-        let backlog = self.backlog.get_or_insert(Backlog { from: (now.instant, through), reads: 0 });
+        let backlog = self.backlog.get_or_insert(Backlog {
+            from: (now.instant, through),
+            reads: 0,
+            has_overflowed: false,
+        });
         backlog.reads += 1;
         let read = self.closed_at.map_or(through, |at| at.min(through));
         let (lag, spent) = (now.instant - through, now.instant - backlog.from.0);
         let speed = (spent >= MEASURED.1).then(|| (read - backlog.from.1).div_duration_f64(spent));
         let is_losing = speed.is_some_and(|speed| SOON.mul_f64((speed - 1.0).max(0.0)) < lag);
-        if lag >= LONGEST_LAG
+        if (lag >= LONGEST_LAG || backlog.has_overflowed)
             && backlog.reads >= MEASURED.0
             && is_losing
             && self.until.replace(now.instant + RECOVERY).is_none()
         {
-            self.next_period = period_after(through + (lag - LATE_START), PERIOD, now);
+            self.next_period = period_after(through + lag.saturating_sub(LATE_START), PERIOD, now);
         }
         self.until?;
         let left = self.next_period - now.instant;
@@ -143,6 +154,8 @@ impl Shortage {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use floodwall_model::Time;
 
     use super::*;
@@ -194,6 +207,42 @@ mod tests {
                 assert!(
                     pair[1].start - pair[0].end >= 650 && proved_after <= within_ms,
                     "{speed}: {skips:?}"
+                );
+            }
+        }
+    }
+
+    /// The milliseconds of arrival that are read at half speed, from a queue with room for so many.
+    fn read_through_queue(room: usize) -> Vec<i64> {
+        let (mut shortage, mut queue, mut read) = (Shortage::default(), VecDeque::new(), vec![0]);
+        let mut through = Instant(0);
+        for ms in 1..20_000 {
+            let now = Moment { instant: Instant(ms * 1000), time: Time(ms) };
+            queue.extend((shortage.is_open() && queue.len() < room).then_some(ms));
+            if let Some(arrived) = queue.pop_front_if(|_| ms % 2 == 0) {
+                if Instant(arrived * 1000) - through > Duration::from_millis(1) {
+                    shortage.handle_overflow(Instant(arrived * 1000));
+                }
+                through = Instant(arrived * 1000);
+                read.push(arrived);
+            }
+            if let Some(hole) = shortage.handle_read(now, through, queue.is_empty()) {
+                (through, queue) = (hole.end, VecDeque::new());
+            }
+        }
+        read
+    }
+
+    #[test]
+    fn a_surge_that_fills_the_queue_still_leaves_more_than_half_of_some_second_in_any_two() {
+        for room in [250, 300, 340] {
+            let read = read_through_queue(room);
+            let before = |ms: i64| read.partition_point(|arrived| *arrived < ms);
+            for onset in (3000..16_000).step_by(50) {
+                let most = (onset..=onset + 1000).map(|from| before(from + 1000) - before(from)).max();
+                assert!(
+                    most >= Some(SHORTEST_STRETCH.as_millis() as usize),
+                    "{most:?} ms from {onset}, with room for {room}"
                 );
             }
         }

@@ -23,8 +23,6 @@ const WANTED_QUEUE_BYTES: u32 = 64 << 20;
 /// of 8 MiB then lasts a tick of 25 ms.
 const BURST_BYTES_PER_MS: u32 = 320_000;
 const SHORTEST_NAP: Duration = Duration::from_millis(1);
-/// How long the thread that reads ahead leaves an empty socket alone.
-const READER_NAP: Duration = Duration::from_micros(500);
 /// The longest that what was read ahead is left alone.
 const AHEAD_NAP: Duration = Duration::from_millis(2);
 /// Reading ahead ends when fewer datagrams than this have come in so long.
@@ -123,11 +121,11 @@ impl Socket for UdpSocket {
         self.nap = to_quarter.min(longest).max(SHORTEST_NAP);
 
         self.measure_ration(now);
-        // A small queue needs the thread's room even so.
-        let is_wanted = !self.is_rationed || self.capacity_bytes < WANTED_QUEUE_BYTES / 2;
+        // A queue that may overflow needs the thread's room even so.
+        let may_overflow = self.capacity_bytes.saturating_sub(queue.used_bytes) < WANTED_QUEUE_BYTES * 3 / 8;
+        let is_wanted = !self.is_rationed || may_overflow;
         if queue.used_bytes > quarter && self.ahead.is_none() && is_wanted {
-            let started =
-                Ahead::start(&self.receiver, if self.is_rationed { self.longest_nap } else { READER_NAP });
+            let started = Ahead::start(&self.receiver, (self.longest_nap / 4).max(SHORTEST_NAP));
             self.ahead = started.inspect_err(|error| tracing::debug!(%error, "cannot read ahead")).ok();
             self.quota.0 = 0;
         }
