@@ -307,7 +307,7 @@ impl Driver {
     fn take_turns(&mut self) {
         let now = self.now();
         self.turns.handle_time(now.instant, self.replica.is_behind(), || self.uplink.env.clock.worked());
-        while let Some(((to, query), turn)) = self.turns.poll(now.instant) {
+        while let Some(((to, query), turn)) = self.turns.poll(now.instant, || self.replica.is_counting_dear()) {
             if turn.is_some() {
                 self.answer(to, query, turn, now);
             } else {

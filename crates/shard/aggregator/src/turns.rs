@@ -77,12 +77,15 @@ impl<Q> Turns<Q> {
         self.waiting.push_back((now, question));
     }
 
-    /// The next question that is to be answered, or with no turn to be refused. None has a turn while the thread is
-    /// starved or rationed. Then one has, and one more at once for each second since, as the ration may still be short.
-    pub(crate) fn poll(&mut self, now: Instant) -> Option<(Q, Option<Turn>)> {
+    /// The next question that is to be answered, or with no turn to be refused. If answering `is_dear`, none has a turn
+    /// while the thread is starved or rationed. Then one has, and one more at once for each second since, as the ration may
+    /// still be short.
+    pub(crate) fn poll(&mut self, now: Instant, is_dear: impl FnOnce() -> bool) -> Option<(Q, Option<Turn>)> {
+        self.waiting.front()?;
         let at_work = Arc::strong_count(&self.at_work) as u32 - 1;
-        let has_room = !self.is_rationed(now)
+        let has_time = !self.is_rationed(now)
             && self.starved_at.is_none_or(|at| now - at > Duration::from_secs(1) * at_work);
+        let has_room = has_time || !is_dear();
         let (_, question) = self.waiting.pop_front_if(|(at, _)| has_room || now - *at >= LONGEST_WAIT)?;
         Some((question, has_room.then(|| self.at_work.clone())))
     }
@@ -105,7 +108,7 @@ mod tests {
     }
 
     fn poll_all(turns: &mut Turns<u8>, ms: u64) -> Vec<Option<Turn>> {
-        std::iter::from_fn(|| turns.poll(at(ms))).map(|(_, turn)| turn).collect()
+        std::iter::from_fn(|| turns.poll(at(ms), || true)).map(|(_, turn)| turn).collect()
     }
 
     #[test]
@@ -113,6 +116,12 @@ mod tests {
         for (part, is_behind) in [(0.05, false), (0.95, true)] {
             assert_eq!(poll_all(&mut asked(part, is_behind), 500).iter().flatten().count(), 5);
         }
+    }
+
+    #[test]
+    fn a_starved_replica_answers_at_once_what_costs_little() {
+        let mut turns = asked(0.05, true);
+        assert_eq!(std::iter::from_fn(|| turns.poll(at(500), || false)?.1).collect::<Vec<_>>().len(), 5);
     }
 
     #[test]

@@ -24,6 +24,8 @@ const WINDOWS_A_JOB: usize = 4;
 const SHORT_FOR: Duration = Duration::from_secs(2);
 /// Meanwhile it adds up one window this often.
 const SHORT_PACE: Duration = Duration::from_millis(500);
+/// With fewer records than this in every window, counting takes too little time to delay a block, and none of it is shed.
+const DEAR_RECORDS: u64 = 100_000;
 /// No collector sends anything for more seconds than this.
 const LONGEST_RATE: Epoch = 3600;
 
@@ -156,10 +158,19 @@ impl Replica {
         self.is_behind || self.is_rationed || self.behind_at.is_some_and(|at| now.instant - at < SHORT_FOR)
     }
 
+    /// Whether adding its windows up, for an answer or a minute, could take any time worth having from detection.
+    pub(crate) fn is_counting_dear(&self) -> bool {
+        self.windows.ledgers.values().rev().any(|window| window.total.records >= DEAR_RECORDS)
+    }
+
+    pub(super) fn sheds_counting(&self, now: Now) -> bool {
+        self.is_short_of_time(now) && self.is_counting_dear()
+    }
+
     /// A question that one replica is slow to answer goes to the next, so a shortage of time would spread to all three.
     /// The last by name therefore answers none while it is short, and has all of its time for detection.
     pub(crate) fn leaves_counting_to_a_sibling(&self, now: Now) -> bool {
-        self.is_short_of_time(now)
+        self.sheds_counting(now)
             && self.siblings.last_serving(now.instant).is_some_and(|last| *last < self.me)
     }
 

@@ -21,6 +21,8 @@ struct Rig {
     /// Milliseconds since the start.
     ms: i64,
     sent: u64,
+    /// How many more records the first second has.
+    surge: u64,
     /// The deltas that do not arrive.
     cut: std::ops::Range<u64>,
     lost: Vec<Delta>,
@@ -53,6 +55,7 @@ impl Rig {
             sketcher: Sketcher::new(plans),
             ms: 0,
             sent: 0,
+            surge: 0,
             cut: 0..0,
             lost: Vec::new(),
             ack: None,
@@ -64,8 +67,13 @@ impl Rig {
         }
     }
 
+    /// With a window that is dear to add up.
+    fn heavy(self) -> Self {
+        Self { surge: 100_000, ..self }
+    }
+
     fn delta(&mut self, time: Time) -> Delta {
-        self.sketcher.add(&Sample {
+        let sample = Sample {
             dst: victim().addr(),
             class: Class::Udp,
             treatment: Treatment::Evidence,
@@ -78,11 +86,13 @@ impl Rig {
             packets: 1,
             bytes: 100,
             rate: 1,
-        });
+        };
+        (0..=if self.sent == 0 { self.surge } else { 0 }).for_each(|_| self.sketcher.add(&sample));
+        let records = SECOND.records + if time.epoch() - 2 == START { self.surge } else { 0 };
         let close = Close {
             epoch: time.epoch() - 2,
             plan: 1,
-            total: SECOND,
+            total: Count { records, packets: records, bytes: 100 * records },
             gaps: Vec::new(),
             is_never_whole: false,
             precision_ms: 0,
@@ -206,7 +216,7 @@ fn a_replica_that_is_behind_adds_nothing_up_unasked_and_asks_for_no_resend_and_l
 #[test]
 fn a_replica_that_is_behind_leaves_counts_to_its_siblings_if_it_is_the_last_and_still_says_how_windows_stand()
 {
-    let mut rig = Rig::of("b", "a");
+    let mut rig = Rig::of("b", "a").heavy();
     rig.run_to(10_000);
     assert_eq!(rig.counted(START + 9), Some(SECOND));
     rig.replica.set_behind(true);
@@ -215,7 +225,7 @@ fn a_replica_that_is_behind_leaves_counts_to_its_siblings_if_it_is_the_last_and_
 
 #[test]
 fn a_replica_that_keeps_falling_behind_adds_up_two_windows_a_second_and_puts_off_a_minute_but_not_for_ever() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::new().heavy();
     rig.run_to(30_000);
     rig.replica.set_behind(true);
     rig.run_to(50_000);
@@ -230,9 +240,19 @@ fn a_replica_that_keeps_falling_behind_adds_up_two_windows_a_second_and_puts_off
 }
 
 #[test]
+fn a_rationed_replica_with_light_traffic_answers_and_drafts_its_minute_in_time() {
+    let mut rig = Rig::of("b", "a");
+    rig.run_to(59_000);
+    rig.replica.set_behind(true);
+    rig.replica.set_rationed(true);
+    rig.run_to(66_000);
+    assert_eq!((rig.drafts, rig.counted(START + 62)), (1, Some(SECOND)));
+}
+
+#[test]
 #[should_panic = "the minute is late"]
 fn known_issue_a_rationed_replica_drafts_a_minute_within_fifteen_seconds_of_its_last_window() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::new().heavy();
     rig.run_to(59_000);
     rig.replica.set_rationed(true);
     rig.run_to(79_000);
