@@ -151,6 +151,7 @@ impl Storage for Folder {
             let mut pool = tokio::runtime::Builder::new_current_thread();
             pool.thread_name("compute")
                 .max_blocking_threads(BLOCKING_THREADS)
+                .thread_keep_alive(crate::IDLE_THREAD)
                 .build()
                 .expect("it has no driver that could fail")
         });

@@ -34,8 +34,9 @@ const BLOCKING_THREADS: usize = 16;
 const STOP_PATIENCE: Duration = Duration::from_secs(2);
 /// The most that an aggregator delays a message to read it together with others.
 const NAP: Duration = Duration::from_millis(2);
-/// An aggregator that is short of time starts no long work, and its threads for that end this soon.
-const IDLE_THREAD: Duration = Duration::from_secs(1);
+/// A thread for long work ends once it has been idle for this long. Where a node is rationed by being stopped and continued,
+/// each of its threads costs a part of the ration, idle or not.
+const IDLE_THREAD: Duration = Duration::from_millis(50);
 /// Log lines that may wait to be written.
 const LOG_LINES: usize = 2048;
 const DEFAULT_LOG: &str = "info,openraft=error";
