@@ -25,8 +25,6 @@ const DETECT: Duration = Duration::from_millis(30);
 const RATIONED_TURN: Duration = Duration::from_millis(200);
 /// How often the slower work is done.
 const TICK: Duration = Duration::from_millis(100);
-/// A replica that has had no moment to spare for this long is behind. One that has lately been rationed most likely still is, and needs less.
-const BEHIND: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(250)];
 /// The longest that detection waits while the inbox is drained, as when a collector resends its spool. Within these bounds it is
 /// twice what the last round's other work took, or a storm's old floods would keep the alarms of a new one waiting.
 const DRAIN: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(150)];
@@ -176,7 +174,7 @@ impl Driver {
             let now = self.now();
             let (busy_for, is_wary) = (now.instant - idle_at, self.turns.was_lately_rationed(now.instant));
             let is_probing = busy_for >= TICK && !(is_wary && has_more);
-            self.replica.set_behind(busy_for >= BEHIND[usize::from(is_wary)]);
+            self.replica.set_behind(busy_for >= self.turns.behind_after(now.instant));
             tokio::select! {
                 biased;
                 input = self.uplink.next() => self.handle(input),
@@ -228,6 +226,7 @@ impl Driver {
 
     fn tick(&mut self) {
         floodwall_alarm::tend_helpers(self.turns.is_rationed(self.now().instant));
+        self.turns.set_heavy(self.replica.is_counting_dear());
         self.replica.set_saved(self.archive.recently_saved());
         self.replica.handle_tick(self.now());
         self.flush();
@@ -307,7 +306,7 @@ impl Driver {
     fn take_turns(&mut self) {
         let now = self.now();
         self.turns.handle_time(now.instant, self.replica.is_behind(), || self.uplink.env.clock.worked());
-        while let Some(((to, query), turn)) = self.turns.poll(now.instant, || self.replica.is_counting_dear()) {
+        while let Some(((to, query), turn)) = self.turns.poll(now.instant) {
             if turn.is_some() {
                 self.answer(to, query, turn, now);
             } else {

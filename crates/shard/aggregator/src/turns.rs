@@ -9,8 +9,12 @@ use std::time::Duration;
 
 use floodwall_model::Instant;
 
-/// The detecting thread's part of a core is measured over this long, which is under half of the time that makes it behind.
-const MEASURED_OVER: Duration = Duration::from_millis(200);
+/// The detecting thread's part of a core is measured over this long, which is under half of the time that makes it behind:
+/// with light traffic, and with heavy.
+const MEASURED_OVER: [Duration; 2] = [Duration::from_millis(200), Duration::from_millis(100)];
+/// It is behind once it has had no moment to spare for so many milliseconds. Heavy traffic leaves less time to be sure, since a
+/// second of its whole alarms takes several on a ration. One that has lately been rationed most likely still is, and needs less.
+const BEHIND_MS: [[u64; 2]; 2] = [[500, 250], [250, 150]];
 /// If it is behind with less than this part, it is starved.
 const OWN_CORE: f64 = 0.75;
 /// With less than this, it is not merely waiting for its helpers, and they would have no more. That is believed for so long.
@@ -24,6 +28,7 @@ pub(crate) type Turn = Arc<()>;
 pub(crate) struct Turns<Q> {
     waiting: VecDeque<(Instant, Q)>,
     at_work: Turn,
+    is_heavy: bool,
     /// When the present measurement began, and the thread's processor time until then.
     measured_from: (Instant, Duration),
     /// Its last two. One alone may be low for a pause.
@@ -40,6 +45,7 @@ impl<Q> Turns<Q> {
         Self {
             waiting,
             at_work,
+            is_heavy: false,
             measured_from: (now, worked),
             parts: [1.0; 2],
             were_behind: [false; 2],
@@ -48,10 +54,22 @@ impl<Q> Turns<Q> {
         }
     }
 
+    /// Says whether the shard has so much traffic that counting it could delay a block. If not, no question waits.
+    pub(crate) fn set_heavy(&mut self, is_heavy: bool) {
+        self.is_heavy = is_heavy;
+    }
+
+    /// For how long the thread must have had no moment to spare to be behind.
+    pub(crate) fn behind_after(&self, now: Instant) -> Duration {
+        Duration::from_millis(
+            BEHIND_MS[usize::from(self.is_heavy)][usize::from(self.was_lately_rationed(now))],
+        )
+    }
+
     /// `worked` tells the detecting thread's processor time so far.
     pub(crate) fn handle_time(&mut self, now: Instant, is_behind: bool, worked: impl FnOnce() -> Duration) {
         let (from, before) = self.measured_from;
-        if now - from >= MEASURED_OVER {
+        if now - from >= MEASURED_OVER[usize::from(self.is_heavy)] {
             self.measured_from = (now, worked());
             self.parts =
                 [self.measured_from.1.saturating_sub(before).div_duration_f64(now - from), self.parts[0]];
@@ -77,15 +95,14 @@ impl<Q> Turns<Q> {
         self.waiting.push_back((now, question));
     }
 
-    /// The next question that is to be answered, or with no turn to be refused. If answering `is_dear`, none has a turn
+    /// The next question that is to be answered, or with no turn to be refused. Under heavy traffic, none has a turn
     /// while the thread is starved or rationed. Then one has, and one more at once for each second since, as the ration may
     /// still be short.
-    pub(crate) fn poll(&mut self, now: Instant, is_dear: impl FnOnce() -> bool) -> Option<(Q, Option<Turn>)> {
-        self.waiting.front()?;
+    pub(crate) fn poll(&mut self, now: Instant) -> Option<(Q, Option<Turn>)> {
         let at_work = Arc::strong_count(&self.at_work) as u32 - 1;
         let has_time = !self.is_rationed(now)
             && self.starved_at.is_none_or(|at| now - at > Duration::from_secs(1) * at_work);
-        let has_room = has_time || !is_dear();
+        let has_room = has_time || !self.is_heavy;
         let (_, question) = self.waiting.pop_front_if(|(at, _)| has_room || now - *at >= LONGEST_WAIT)?;
         Some((question, has_room.then(|| self.at_work.clone())))
     }
@@ -102,13 +119,14 @@ mod tests {
     /// Five questions, after half a second in which the thread has had this part of a core.
     fn asked(part: f64, is_behind: bool) -> Turns<u8> {
         let mut turns = Turns::new(at(0), Duration::ZERO);
+        turns.set_heavy(true);
         turns.handle_time(at(500), is_behind, || Duration::from_millis(500).mul_f64(part));
         (0..5).for_each(|question| turns.push(question, at(500)));
         turns
     }
 
     fn poll_all(turns: &mut Turns<u8>, ms: u64) -> Vec<Option<Turn>> {
-        std::iter::from_fn(|| turns.poll(at(ms), || true)).map(|(_, turn)| turn).collect()
+        std::iter::from_fn(|| turns.poll(at(ms))).map(|(_, turn)| turn).collect()
     }
 
     #[test]
@@ -121,7 +139,22 @@ mod tests {
     #[test]
     fn a_starved_replica_answers_at_once_what_costs_little() {
         let mut turns = asked(0.05, true);
-        assert_eq!(std::iter::from_fn(|| turns.poll(at(500), || false)?.1).collect::<Vec<_>>().len(), 5);
+        turns.set_heavy(false);
+        assert_eq!(poll_all(&mut turns, 500).iter().flatten().count(), 5);
+    }
+
+    #[test]
+    fn under_heavy_traffic_a_replica_with_a_tenth_of_a_core_is_rationed_within_half_a_second() {
+        let is_rationed = |is_heavy| {
+            let mut turns = Turns::<u8>::new(at(0), Duration::ZERO);
+            turns.set_heavy(is_heavy);
+            for ms in (0..500).step_by(20) {
+                let busy_for = Duration::from_millis(ms);
+                turns.handle_time(at(ms), busy_for >= turns.behind_after(at(ms)), || busy_for / 10);
+            }
+            turns.is_rationed(at(500))
+        };
+        assert_eq!([true, false].map(is_rationed), [true, false]);
     }
 
     #[test]
@@ -155,7 +188,7 @@ mod tests {
     #[test]
     fn once_it_has_caught_up_it_answers_one_at_a_time_and_then_ever_more() {
         let mut turns = asked(0.05, true);
-        for ms in 600..604 {
+        for ms in 550..554 {
             turns.handle_time(at(ms), false, || unreachable!());
             assert_eq!(poll_all(&mut turns, ms).iter().flatten().count(), 1);
         }

@@ -160,8 +160,7 @@ impl Replica {
         let is_overdue = !self.drafted.contains_key(&start)
             && now.time >= Time::start_of(start + 60 + LONGEST_WAIT_SECONDS);
         !is_overdue
-            && (self.sheds_counting(now)
-                || self.windows.waiting_bytes(start..start + 60) > FEW_WAITING_BYTES)
+            && (self.sheds_counting(now) || self.windows.waiting_bytes(start..start + 60) > FEW_WAITING_BYTES)
     }
 
     /// Hands the archive each minute that has settled, and again whenever one of its windows changes.
