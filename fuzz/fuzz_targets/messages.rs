@@ -3,7 +3,7 @@
 
 use floodwall_aggregator::{Metrics, Now, Replica};
 use floodwall_fuzz::{START, plans, prefixes, steps};
-use floodwall_model::{Action, ClassSet, Epoch, Filter, Instant};
+use floodwall_model::{Epoch, Filter, Instant};
 use floodwall_wire::Message;
 use floodwall_wire::query::Request;
 
@@ -12,17 +12,7 @@ const PAUSES_MS: [i64; 4] = [0, 100, 900, 3_000];
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut now = Now { instant: Instant(0), time: START };
     let mut replica = Replica::new("a".into(), 0, plans(), Metrics::default(), now);
-    let filter = Filter {
-        rule_id: "rule".into(),
-        target: prefixes()[1],
-        classes: ClassSet::ALL,
-        fingerprint: None,
-        manual: None,
-        except: Vec::new(),
-        action: Action::Drop,
-        mitigation: Default::default(),
-        seniority: Default::default(),
-    };
+    let filter = Filter::dropping("rule".into(), prefixes()[1]);
     replica.handle_rules(1, [&filter].into_iter());
     for (control, frame) in steps(input).take(12) {
         let collector = &["x", "y"][usize::from(control & 1)].into();

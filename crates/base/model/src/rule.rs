@@ -117,6 +117,21 @@ pub struct Filter {
 }
 
 impl Filter {
+    /// Drops all of a target's traffic.
+    pub fn dropping(rule_id: RuleId, target: IpNet) -> Self {
+        Self {
+            rule_id,
+            target,
+            classes: ClassSet::ALL,
+            fingerprint: None,
+            manual: None,
+            except: Vec::new(),
+            action: Action::Drop,
+            mitigation: Mitigation::Filter,
+            seniority: Seniority::default(),
+        }
+    }
+
     pub fn matching(&self) -> Matching {
         Matching { classes: self.classes, fingerprint: self.fingerprint.clone() }
     }

@@ -145,17 +145,7 @@ mod tests {
     /// What an edge changes in a filter on a row with `divert`, around other rows.
     fn corrected_around(inner: &[(&str, Threshold)], mitigation: Mitigation) -> Option<Filter> {
         let plan = diverting(&[&[("10.0.0.0/24", Threshold::Always)], inner].concat());
-        let filter = Filter {
-            rule_id: "wide".into(),
-            target: "10.0.0.0/24".parse().unwrap(),
-            classes: floodwall_model::ClassSet::ALL,
-            except: Vec::new(),
-            action: Action::Drop,
-            mitigation,
-            seniority: Default::default(),
-            fingerprint: None,
-            manual: None,
-        };
+        let filter = Filter { mitigation, ..Filter::dropping("wide".into(), "10.0.0.0/24".parse().unwrap()) };
         Guard::new(&plan).correct(&filter).unwrap()
     }
 

@@ -46,15 +46,12 @@ impl Permit<'_> {
         let fingerprint = matching.fingerprint.filter(|_| !by_protocol);
         let steps = escalation.for_action(action).for_flood(fingerprint.as_deref()).within(abilities);
         Filter {
-            rule_id,
-            target: self.target,
             classes: matching.classes.as_matched(),
             fingerprint,
-            manual: None,
             except: self.except.clone(),
             action,
             mitigation: steps.step_for(Volume::ZERO),
-            seniority: Default::default(),
+            ..Filter::dropping(rule_id, self.target)
         }
     }
 }

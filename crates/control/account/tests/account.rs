@@ -60,15 +60,9 @@ fn fingerprinted(protocol: Protocol) -> Effect {
     let fingerprint =
         Fingerprint { generation: 1, selectors, collateral: None, is_separable: true, only_adds: false };
     Effect::of(&Filter {
-        rule_id: "rule".into(),
-        target: net(SUBNET),
         classes: protocol.classes(),
         fingerprint: Some(fingerprint.into()),
-        manual: None,
-        except: Vec::new(),
-        action: Action::Drop,
-        mitigation: Mitigation::Filter,
-        seniority: Seniority::default(),
+        ..Filter::dropping("rule".into(), net(SUBNET))
     })
 }
 

@@ -173,15 +173,11 @@ fn description(old: &frozen::Detail) -> Option<Arc<Description>> {
 
 pub(crate) fn filter(old: &frozen::Filter) -> Filter {
     Filter {
-        rule_id: old.rule_id.clone(),
-        target: old.target,
         classes: same(&old.classes),
         except: old.except.clone(),
         action: same(&old.action),
         mitigation: same(&old.mitigation),
-        seniority: Default::default(),
-        fingerprint: None,
-        manual: None,
+        ..Filter::dropping(old.rule_id.clone(), old.target)
     }
 }
 

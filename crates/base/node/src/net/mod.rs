@@ -197,23 +197,18 @@ impl Inbox {
 
 #[cfg(test)]
 mod frame_tests {
-    use floodwall_model::{Action, ClassSet, Filter};
+    use floodwall_model::Filter;
     use floodwall_wire::rules::RuleUpdate;
 
     use super::*;
 
     #[test]
     fn a_storms_filters_take_under_sixteen_bytes_each() {
-        let filter = |nth: u32| Filter {
-            rule_id: format!("r{:016x}", xxhash_rust::xxh3::xxh3_64(&nth.to_le_bytes())).into(),
-            target: std::net::IpAddr::from([12, (nth / 160) as u8, (nth % 160) as u8, 1]).into(),
-            classes: ClassSet::ALL,
-            except: Vec::new(),
-            action: Action::Drop,
-            mitigation: Default::default(),
-            seniority: Default::default(),
-            fingerprint: None,
-            manual: None,
+        let filter = |nth: u32| {
+            Filter::dropping(
+                format!("r{:016x}", xxhash_rust::xxh3::xxh3_64(&nth.to_le_bytes())).into(),
+                std::net::IpAddr::from([12, (nth / 160) as u8, (nth % 160) as u8, 1]).into(),
+            )
         };
         let update = RuleUpdate { put: (0..20_000).map(filter).collect(), ..RuleUpdate::default() };
         let frame = Frame::new(&Message::Rules(update.clone()));

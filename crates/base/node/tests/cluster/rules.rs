@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use floodwall_fakes::Conditions;
-use floodwall_model::{Action, ClassSet, Filter};
+use floodwall_model::{Action, Filter};
 use floodwall_node::RuleSet;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -15,15 +15,8 @@ fn history(rng: &mut StdRng, versions: u64) -> Vec<RuleSet> {
     let next = |version| {
         let host: u8 = rng.random_range(0..8);
         let filter = Filter {
-            rule_id: host.to_string().into(),
-            target: format!("198.18.0.{host}/32").parse().unwrap(),
-            classes: ClassSet::ALL,
-            except: Vec::new(),
             action: Action::RateLimit { bps: version },
-            mitigation: Default::default(),
-            seniority: Default::default(),
-            fingerprint: None,
-            manual: None,
+            ..Filter::dropping(host.to_string().into(), format!("198.18.0.{host}/32").parse().unwrap())
         };
         if set.filters.remove(&filter.rule_id).is_none() || rng.random() {
             set.filters.insert(filter.rule_id.clone(), filter);

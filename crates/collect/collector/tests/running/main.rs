@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use floodwall_fakes::DiskImage;
 use floodwall_model::routers::Router;
-use floodwall_model::{Action, ClassSet, Count, Filter, Plan, Row, Time, Volume};
+use floodwall_model::{Count, Filter, Plan, Row, Time, Volume};
 use floodwall_node::RuleSet;
 use floodwall_wire::delta::Delta;
 
@@ -215,17 +215,7 @@ async fn a_correction_of_true_time_never_makes_deltas_run_back() {
 #[tokio::test(start_paused = true)]
 async fn a_flood_that_ends_as_its_rule_arrives_is_still_sighted() {
     let rig = Rig::warm().await;
-    let filter = |target: &str| Filter {
-        rule_id: target.into(),
-        target: target.parse().unwrap(),
-        classes: ClassSet::ALL,
-        except: vec![],
-        action: Action::Drop,
-        mitigation: Default::default(),
-        seniority: Default::default(),
-        fingerprint: None,
-        manual: None,
-    };
+    let filter = |target: &str| Filter::dropping(target.into(), target.parse().unwrap());
     let filters = ["10.0.0.1/32", "10.0.0.0/24", "10.0.0.2/32"]
         .map(filter)
         .map(|filter| (filter.rule_id.clone(), filter));

@@ -197,17 +197,7 @@ impl Rig {
     }
 
     pub(crate) fn block_victim(&mut self) {
-        let filter = Filter {
-            rule_id: "rule".into(),
-            target: "10.0.0.1/32".parse().unwrap(),
-            classes: ClassSet::ALL,
-            except: Vec::new(),
-            action: Action::Drop,
-            mitigation: Default::default(),
-            seniority: Default::default(),
-            fingerprint: None,
-            manual: None,
-        };
+        let filter = Filter::dropping("rule".into(), "10.0.0.1/32".parse().unwrap());
         let filters = [(filter.rule_id.clone(), filter)].into();
         self.controller.publish_rules(RuleSet { version: 2, filters, ..RuleSet::default() });
     }

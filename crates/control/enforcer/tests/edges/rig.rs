@@ -28,17 +28,7 @@ pub(crate) fn net(text: &str) -> IpNet {
 pub(crate) fn filter(target: &str, classes: &[Class]) -> Filter {
     let classes = if classes.is_empty() { ClassSet::ALL } else { classes.iter().copied().collect() };
     let rule_id = format!("rule-{target}").into();
-    Filter {
-        rule_id,
-        target: net(target),
-        classes: classes.as_matched(),
-        except: vec![],
-        action: Action::Drop,
-        mitigation: Default::default(),
-        seniority: Default::default(),
-        fingerprint: None,
-        manual: None,
-    }
+    Filter { classes: classes.as_matched(), ..Filter::dropping(rule_id, net(target)) }
 }
 
 pub(crate) async fn wait_ms(ms: u64) {

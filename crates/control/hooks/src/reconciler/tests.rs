@@ -83,17 +83,7 @@ impl Rig {
         let evidence = self.evidence(target);
         let Crossing { target, classes, .. } = evidence;
         let rule_id = target.to_string().into();
-        let filter = Filter {
-            rule_id,
-            target,
-            classes,
-            except: Vec::new(),
-            action: Action::Drop,
-            mitigation: Default::default(),
-            seniority: Default::default(),
-            fingerprint: None,
-            manual: None,
-        };
+        let filter = Filter { classes, ..Filter::dropping(rule_id, target) };
         let rules: Vec<_> = replaced.iter().map(|target| target.parse().unwrap()).collect();
         let floods = Floods { is_cover: !rules.is_empty(), rules, ..Floods::default() };
         let list =

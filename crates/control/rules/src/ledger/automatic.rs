@@ -230,15 +230,9 @@ impl Ledger {
         self.alerts_raised += 1;
         let Matching { classes, fingerprint } = evidence.matching();
         let filter = Filter {
-            rule_id: format!("a{}", self.alerts_raised).into(),
-            target: evidence.target,
             classes,
-            except: Vec::new(),
-            action: Default::default(),
-            mitigation: Default::default(),
-            seniority: Default::default(),
             fingerprint,
-            manual: None,
+            ..Filter::dropping(format!("a{}", self.alerts_raised).into(), evidence.target)
         };
         let mut alert = Rule::proved(filter, customer.into(), Origin::Alert(why), evidence, at);
         alert.hold_seconds = Some(HOLD_SECONDS);

@@ -9,8 +9,8 @@ use floodwall_account::Account;
 use floodwall_alarm::Forwarder;
 use floodwall_fakes::{World, member};
 use floodwall_model::{
-    Action, Class, ClassSet, Count, Crossing, Epoch, Filter, Limit, Limits, Plan, Plans, Policy, Role, Row,
-    Slack, Time, Volume,
+    Action, Class, Count, Crossing, Epoch, Filter, Limit, Limits, Plan, Plans, Policy, Role, Row, Slack,
+    Time, Volume,
 };
 use floodwall_node::{Clock, Downlink, Env, Event, Monitor, Net, RuleSet};
 use floodwall_sketch::{Breakdown, By, Question, Sample, Scope, Sketcher};
@@ -454,17 +454,7 @@ impl Shard {
     }
 
     pub(crate) fn block_all(&mut self, targets: impl Iterator<Item = IpNet>, version: u64) {
-        let filter = |target: IpNet| Filter {
-            rule_id: target.to_string().as_str().into(),
-            target,
-            classes: ClassSet::ALL,
-            except: Vec::new(),
-            action: Action::Drop,
-            mitigation: Default::default(),
-            seniority: Default::default(),
-            fingerprint: None,
-            manual: None,
-        };
+        let filter = |target: IpNet| Filter::dropping(target.to_string().as_str().into(), target);
         let filters = targets.map(filter).map(|filter| (filter.rule_id.clone(), filter)).collect();
         self.controller.publish_rules(RuleSet { version, filters, ..RuleSet::default() });
     }

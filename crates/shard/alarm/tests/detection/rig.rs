@@ -57,17 +57,7 @@ pub(crate) fn sample(dst: IpAddr, class: Class, at: Time) -> Sample {
 }
 
 pub(crate) fn empty_filter(target: IpNet) -> Filter {
-    Filter {
-        rule_id: "rule".into(),
-        target,
-        classes: ClassSet::NONE,
-        fingerprint: None,
-        manual: None,
-        except: Vec::new(),
-        action: Action::Drop,
-        mitigation: Default::default(),
-        seniority: Default::default(),
-    }
+    Filter { classes: ClassSet::NONE, ..Filter::dropping("rule".into(), target) }
 }
 
 pub(crate) fn hits(filter: &Filter, shape: Shape) -> bool {

@@ -111,15 +111,9 @@ fn guard(policy: Policy) -> Guard {
 
 fn filter(target: IpNet, classes: &[Class]) -> Filter {
     Filter {
-        rule_id: "r".into(),
-        target,
         classes: ClassSet::from_iter(classes.iter().copied()).as_matched(),
         except: target.contains(&net(NEVER)).then(|| net(NEVER)).into_iter().collect(),
-        action: Action::Drop,
-        mitigation: Mitigation::Filter,
-        seniority: Default::default(),
-        fingerprint: None,
-        manual: None,
+        ..Filter::dropping("r".into(), target)
     }
 }
 
