@@ -121,6 +121,9 @@ the sketch. The files follow the data's path.
 - [A benchmark on the carrier's real traffic](benchmark.md)
 - [The seeded simulator, and what it found](simulator.md)
 - [The final seeds of 0.6.0, and why some failed](final-seeds-0.6.0.md)
+- [A surge that fills a collector's queue](surges.md)
+- [Matches that leak](matches-that-leak.md)
+- [More failures](more-failures.md): further seeds and overloads widened the known issues.
 - [Stored files: damage, full disks and later versions](stored-files.md)
 - [One converter for what earlier releases stored](converter.md)
 - [A new maintainer's review](review.md)

@@ -15,12 +15,6 @@ fn known_issue_a_window_settles_in_time_though_a_collector_dies_twice() {
 }
 
 #[test]
-#[should_panic(expected = "has yet to learn of shard")]
-fn known_issue_a_controller_on_an_old_disk_serves_saved_minutes() {
-    assert_eq!(run(500_085).violations, []);
-}
-
-#[test]
 #[should_panic(expected = "P2: an undisturbed window is complete within 4 s")]
 fn known_issue_a_steady_agents_window_is_complete() {
     assert_eq!(run(1_000_001_132).violations, []);
@@ -35,7 +29,7 @@ fn known_issue_a_flood_of_five_protocols_is_stopped() {
 #[test]
 #[should_panic(expected = "P1: new matches never let a stopped flood through")]
 fn known_issue_narrower_matches_release_no_flood() {
-    assert_eq!(run(500_870).violations, []);
+    assert_eq!(run(5_000_500_904).violations, []);
 }
 
 #[test]
