@@ -111,6 +111,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A mixed flood of low worth was stopped late after collectors restarted](mixed-flood-after-restarts.md)
 - [A row's move restarted the proof of a flood](move-restarted-a-slow-proof.md)
 - [A narrow rule hid floods that it did not match](narrow-rule-hid-other-floods.md)
+- [A collector that had reconnected was never waited for again](reconnected-collector-never-awaited.md)
 - [A flood on never-block addresses blocked only their neighbours](never-block-flood-blocked-its-neighbours.md)
 - [One flooded address blocked a whole /13](one-flood-blocked-a-cut-row.md)
 - [A host's own traffic passed for a rise where its row had just moved](own-traffic-rose-where-its-row-moved.md)

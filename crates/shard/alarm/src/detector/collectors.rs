@@ -101,7 +101,7 @@ impl Collectors {
         if is_skipped || alarm.lacks.unread_ms > 0 {
             note_break(&mut stream.skipped, stream.read_at..alarm.read_at, now);
         }
-        (stream.read_at, stream.heard_at) = (alarm.read_at, now);
+        (stream.read_at, stream.heard_at, stream.is_lost) = (alarm.read_at, now, false);
         stream.kept_from = alarm.read_at.plus_ms(-1000 * i64::from(alarm.kept_seconds));
         if let Some(number) = answered {
             stream.note_answer(number);

@@ -41,6 +41,16 @@ fn a_flood_that_ends_while_it_waits_is_still_proved() {
 }
 
 #[test]
+fn a_collector_that_has_reconnected_is_waited_for_again() {
+    let mut shard = storm(300);
+    shard.watch_ms = vec![2200];
+    shard.play_until(-1000);
+    shard.detector.handle_lost(0);
+    shard.play_until(2600);
+    assert!(shard.detector.take_overdue() > 0);
+}
+
+#[test]
 fn victims_that_wait_over_two_seconds_are_counted() {
     for (watch_ms, are_overdue) in [(200, false), (2200, true)] {
         let mut shard = storm(300);
