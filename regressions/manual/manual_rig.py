@@ -253,7 +253,7 @@ def upgrade(program):
         cluster.start(*cluster.nodes)
         cluster.wait_ready()
         cluster.check_kept(before)
-        if release != "0.5.0":
+        if release < "0.5.0":
             cluster.follow(*{"0.3.0": ["reload"], "0.4.0": ["plan", "diff"]}[release])
         cluster.demand("`status` finds no problem", lambda: cluster.cli("status").returncode == 0)
         cluster.check_token("the folder's token", cluster.token, 200, ["controller", "enforcer"])

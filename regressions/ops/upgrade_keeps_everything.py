@@ -1,4 +1,4 @@
-"""Clusters of 0.3.0, 0.4.0 and 0.5.0 that have some of everything are killed, and started on today's program.
+"""Clusters of each earlier release that have some of everything are killed, and started on today's program.
 
 Input: each has an operator's rule, a flood's, an alert, a withdrawal with its suppression, a reload, a script that has banned a host,
 a saved minute, and from 0.4.0 on a named token and a revoked one. The new program is killed twice while it may be converting.
@@ -82,7 +82,7 @@ def upgrade(release):
         wrong += losses(tokens, {token: cluster.api("/rules", token=token)[0] for token in tokens}, "tokens")
         cluster.api("/rules/" + filters[FLOODED + "/32"]["rule_id"], method="DELETE")
         # Before 0.5.0 nothing recorded a script's calls, so a ban is made once more.
-        called += f"ban {FLOODED}\n" * (release != "0.5.0") + f"unban {FLOODED}\n"
+        called += f"ban {FLOODED}\n" * (release < "0.5.0") + f"unban {FLOODED}\n"
         until(lambda: read(calls) == called, 20)
         wrong += losses(called, read(calls), "the script's calls")
         write(customers, CUSTOMERS)
@@ -99,7 +99,7 @@ def upgrade(release):
 
 def main():
     with ThreadPoolExecutor() as pool:
-        wrong = [loss for each in pool.map(upgrade, ["0.3.0", "0.4.0", "0.5.0"]) for loss in each]
+        wrong = [loss for each in pool.map(upgrade, ["0.3.0", "0.4.0", "0.5.0", "0.6.0"]) for loss in each]
     return not wrong, "\n".join(wrong) or "nothing was lost from any release"
 
 
