@@ -35,10 +35,24 @@ follows them, a snapshot holds those bytes and not the state, since more of them
 The price is about 3,000 lines of frozen code. They replaced about 900 in the running crates, and much of them repeats what the ledger did
 on the day that they were copied. They must not be merged with it.
 
+## The log of 0.6.0
+
+Mending the ledger after 0.6.0 changes what some commands do, so that release's state machine had to be frozen too.
+
+| option | why not |
+| --- | --- |
+| Replay its entries with today's code, and have the first leader commit its whole state. | Today's code refuses some commands that 0.6.0 acknowledged, such as a stale replacement. |
+| Keep its behaviour in the ledger, behind a flag that the first new command clears. | Every later fix would need a branch that keeps the bug. |
+| Copy what `State::apply` could reach at e772e861 into `v060`. | Chosen. It is about 6,000 lines, after the compiler's list of dead code was removed. |
+
+A log of 0.6.0 can begin with entries that it inherited. So the older steps now end at 0.6.0's types, and are frozen as `to_v060`. Only one step leads to
+today's types. It carries values over by their names, through CBOR, since JSON has no maps with structured keys. The compressed pages of events and of the audit
+log are unpacked and packed again. An inherited command is 0.6.0's whole stored command with its flag, so the consensus crate needed no change.
+
 ## How it is checked
 
 - Each release applied 100 random logs of every kind of command, and the frozen code must come to that release's snapshots, field by field.
-  `experiments/histories-of-VERSION.patch` makes them. 3,000 logs of 0.5.0 passed once too.
+  `experiments/histories-of-VERSION.patch` makes them. 3,000 logs each of 0.5.0 and 0.6.0 passed once too. For 0.6.0 the bytes are compared.
 - That comparison found one thing that the earlier test, which listed chosen facts, had missed. 0.5.0 forgot the edges' confirmed version at
   each new plan, and the releases before it did not. The converter now always forgets it.
 - What 0.3.0's and 0.4.0's snapshots lacked can still differ between controllers, as it did under 0.5.0: the notes beside a rule, and how far

@@ -11,7 +11,7 @@ use redb::{Database, ReadableDatabase, TableDefinition, TableError, WriteTransac
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 const SAVED: Table = TableDefinition::new("rules");
 /// As JSON.
 const BINDING: Table = TableDefinition::new("binding");

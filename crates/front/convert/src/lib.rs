@@ -4,8 +4,8 @@
 //! the transaction that gives it its new stamp. So a crash leaves it wholly old or wholly new, and the earlier release
 //! refuses it afterwards.
 //!
-//! [`frozen`] has the released types, and never changes. The other modules build today's types from those, and whoever
-//! changes a stored type changes its step with it.
+//! [`frozen`] and [`v060`] have the released types, and [`to_v060`] leads from the first to the second. Those never change.
+//! The other modules build today's types, and whoever changes a stored type changes its step with it.
 
 // The type parameters that `fields!` makes are named after fields.
 #![allow(non_camel_case_types)]
@@ -18,13 +18,14 @@ mod blocks;
 mod collector;
 mod enforcer;
 mod frozen;
-mod hooks;
-mod ledger;
 mod log;
 mod plan;
+mod state;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod to_v060;
+mod v060;
 
 use floodwall_node::seam::{Converter, Step};
 use floodwall_node::{ARCHIVE, Env};
@@ -39,9 +40,11 @@ pub fn attach(env: Env) -> Env {
 /// By a database's name and the stamp that a release gave it. A step runs only if the owner's stamp has risen since.
 fn step_for(name: &str, stamp: u32) -> Option<Step> {
     Some(match (name, stamp) {
-        ("raft", 1) => log::convert,
+        ("raft", 1) => |it| to_v060::log::convert(it).and_then(|()| log::convert(it)),
+        ("raft", 2) => log::convert,
         ("plans", 2) => plan::convert_cache,
-        ("rules", 1) => enforcer::convert,
+        ("rules", 1) => |it| to_v060::enforcer::convert(it).and_then(|()| enforcer::convert(it)),
+        ("rules", 2) => enforcer::convert,
         ("attacks", 1) => attacks::convert,
         ("collector", 1) => collector::convert,
         // A saved minute never changes, and a month of them would take long to write again.

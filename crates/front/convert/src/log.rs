@@ -1,142 +1,80 @@
-//! A controller's log, and the state that it leads to.
+//! A controller's log, as 0.6.0 left it.
 //!
 //! A controller cannot tell by itself how much of its log is committed, so the entries keep their places and their
 //! bytes. Raft settles which of them count, and [`replay`] says what those come to. See `journal/converter.md`.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
 use bytes::Bytes;
-use floodwall_config::{Config, SourceFile};
-use floodwall_controller::{Access, Draft, Registry, Revision, Route};
-use floodwall_model::{Lineage, NodeName, Plan, Plans, Role, Time};
 use redb::WriteTransaction;
+use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::tables::{Result, decode, encode, rewrite};
-use crate::unchanged::{by_position, same};
-use crate::{frozen, ledger, plan};
+use crate::to_v060::log as earlier;
+use crate::v060::controller::State;
 
+/// A command or a snapshot of 0.6.0, which may have inherited it in turn.
+#[derive(Deserialize)]
+enum Stored<Own, Inherited> {
+    Own(Own),
+    Inherited(Inherited),
+}
+
+/// An earlier release's snapshot, and its commands since.
+type Inheritance = (Option<Bytes>, Vec<Bytes>);
+
+/// Marks every command as inherited. Its bytes then include the flag that 0.6.0 gave it.
 pub(crate) fn convert(transaction: &WriteTransaction) -> Result {
-    rewrite::<u64>(transaction, "log", |entry| Ok(sealed(&inherited(unsealed(entry))?)))?;
-    rewrite::<&str>(transaction, "latest", |value| Ok(sealed(unsealed(value))))?;
+    rewrite::<u64>(transaction, "log", |entry| {
+        let entry = unsealed(entry).ok_or_else(|| corrupted("an entry fails its checksum"))?;
+        rewrite_command(entry, |command| encode(&(true, command)))
+    })?;
     floodwall_consensus::inherit_snapshot(transaction)
 }
 
-/// An entry is a term, a leader, an index and a kind. A command now has a flag after those.
-fn inherited(entry: &[u8]) -> Result<Vec<u8>> {
+/// An entry is a term, a leader, an index and a kind, and then perhaps a command. It is returned sealed.
+pub(crate) fn rewrite_command(entry: &[u8], convert: impl Fn(&[u8]) -> Vec<u8>) -> Result<Vec<u8>> {
     const COMMAND: u64 = 1;
     let head @ [.., kind] = decode::<[u64; 4]>(entry)?;
-    let rest = &entry[encode(&head).len()..];
-    Ok(if kind == COMMAND { [&encode(&(head, true)), rest].concat() } else { entry.to_vec() })
+    let (head, rest) = entry.split_at(encode(&head).len());
+    Ok(if kind == COMMAND { sealed(&[head, &convert(rest)].concat()) } else { sealed(entry) })
 }
 
-/// 0.3.0 and 0.4.0 wrote no checksums. A damaged value of 0.5.0 keeps its own here, and is then refused for its length.
-fn unsealed(value: &[u8]) -> &[u8] {
-    let checked = value.split_last_chunk().filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum);
-    checked.map_or(value, |(body, _)| body)
+pub(crate) fn unsealed(value: &[u8]) -> Option<&[u8]> {
+    let (body, sum) = value.split_last_chunk()?;
+    (xxh3_64(body).to_le_bytes() == *sum).then_some(body)
 }
 
-fn sealed(body: &[u8]) -> Vec<u8> {
+pub(crate) fn sealed(body: &[u8]) -> Vec<u8> {
     [body, &xxh3_64(body).to_le_bytes()].concat()
 }
 
 pub(crate) fn replay(snapshot: Option<&[u8]>, commands: &[Bytes]) -> Result<Vec<u8>> {
-    Ok(encode(&state(&released_state(snapshot, commands)?)))
+    Ok(encode(&crate::state::state(released_state(snapshot, commands)?)))
 }
 
-pub(crate) fn released_state(snapshot: Option<&[u8]>, commands: &[Bytes]) -> Result<frozen::State> {
-    let mut old: frozen::State = snapshot.map(decode).transpose()?.unwrap_or_default();
+pub(crate) fn released_state(snapshot: Option<&[u8]>, commands: &[Bytes]) -> Result<State> {
+    let mut image: Stored<State, Inheritance> =
+        snapshot.map(decode).transpose()?.unwrap_or(Stored::Inherited(Inheritance::default()));
+    let mut own = Vec::new();
     for command in commands {
-        old.apply(decode(command)?);
+        match (decode::<Stored<Bytes, Bytes>>(command)?, &mut image) {
+            (Stored::Own(command), _) => own.push(command),
+            (Stored::Inherited(command), Stored::Inherited((_, all))) if own.is_empty() => all.push(command),
+            _ => return Err(corrupted("an inherited command follows a later one")),
+        }
     }
-    Ok(old)
-}
-
-/// The fields of the controller's `State`, in order.
-pub(crate) fn state(old: &frozen::State) -> impl serde::Serialize {
-    fields! { registry: registry(&old.registry), ledger: ledger::ledger(&old.ledger, old.registry.newest().map(|plan| &**plan)), access: access(&old.access), lineage: Lineage::FIRST, first_plan: 0_u64, restored_at: None::<floodwall_model::Time>, drains: floodwall_controller::Drains::default() }
-}
-
-fn registry(old: &frozen::Registry) -> Registry {
-    // A plan's meaning is the digest of its bytes, and files that have not changed must still have it.
-    let meaning =
-        |newest| Draft::new(with_edges(plan::as_in_files(newest), old).into(), Route::Start).meaning();
-    assemble! {
-        plans: old.plans.as_ref().and_then(plans),
-        meaning: old.newest().map_or(0, |newest| meaning(newest)),
-        edits: &old.edits,
-        ignored: &old.ignored,
-        revisions: Vec::from_iter(old.revisions.iter().map(revision)),
-        retired: retired(old),
-        tenure: &old.tenure,
+    let mut state = match image {
+        Stored::Own(state) => state,
+        Stored::Inherited((snapshot, all)) => {
+            earlier::state(&earlier::released_state(snapshot.as_deref(), &all)?)
+        }
+    };
+    for command in own {
+        state.apply(decode(&command)?);
     }
+    Ok(state)
 }
 
-/// 0.4.0 kept no list of the nodes that were retired, but they are in its earlier plans' files.
-fn retired(old: &frozen::Registry) -> BTreeMap<NodeName, u32> {
-    let mut files = Vec::from_iter(&old.revisions);
-    files.dedup_by_key(|revision| revision.texts.as_ref().map(|texts| &texts.0[0]));
-    let mut retired = old.retired.clone();
-    for member in files.into_iter().filter_map(config).flat_map(|config| config.members()) {
-        let last = retired.entry(member.name).or_default();
-        *last = member.key_generation.max(*last);
-    }
-    old.newest().iter().flat_map(|plan| &plan.members).for_each(|member| _ = retired.remove(&member.name));
-    retired
-}
-
-fn config(old: &frozen::Revision) -> Option<Config> {
-    let text = String::from_utf8(zstd::decode_all(&*old.texts.as_ref()?.0[0]).ok()?).ok()?;
-    Config::parse(SourceFile { path: "plan".into(), text }).ok()
-}
-
-/// Old plans do not have the edges, but their files do. Where those were not kept, the edges are taken to be simulated.
-fn with_edges(mut plan: Plan, old: &frozen::Registry) -> Plan {
-    let config = old.revision().and_then(config);
-    for member in plan.members.iter_mut().filter(|member| member.role == Role::Enforcer) {
-        let edge = config.as_ref().and_then(|config| config.node(&member.name).ok()?.edge.clone());
-        member.edge = Some(edge.unwrap_or_default().digest());
-    }
-    plan
-}
-
-fn plans(old: &frozen::Plans) -> Option<Plans> {
-    let mut all = old.iter().map(|old| Arc::new(plan::plan(old)));
-    let mut plans = Plans::new(all.next()?);
-    all.for_each(|plan| plans.push(plan));
-    Some(plans)
-}
-
-/// It keeps its digest, by which operators' folders name it.
-fn revision(old: &frozen::Revision) -> Revision {
-    Revision {
-        version: old.version,
-        digest: old.digest,
-        at: Time(old.at.0),
-        by: old.by.clone(),
-        route: if matches!(old.route, frozen::Route::Revoked) { Route::Restored } else { same(&old.route) },
-        rows: old.rows,
-        texts: by_position(&old.texts),
-    }
-}
-
-fn access(old: &frozen::Access) -> Access {
-    let tokens = old.tokens.iter().map(|(key, old)| {
-        let token = floodwall_controller::Token {
-            name: old.name.clone(),
-            privilege: same(&old.privilege),
-            digest: old.digest.clone(),
-            created_at: same(&old.created_at),
-            created_by: old.created_by.clone(),
-            terms: Default::default(),
-        };
-        (key, token)
-    });
-    assemble! {
-        tokens: std::collections::BTreeMap::from_iter(tokens),
-        log: fields! { recent: &old.log.recent, pages: &old.log.pages },
-        revoked: &old.revoked,
-        folder: Vec::<String>::new(),
-    }
+fn corrupted(how: &str) -> redb::Error {
+    redb::Error::Corrupted(how.into())
 }

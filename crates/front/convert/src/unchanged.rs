@@ -1,17 +1,21 @@
-//! Two ways to build one of today's types without naming all that is in it.
+//! Two ways to build a later release's type without naming all that is in it.
 //!
 //! The compiler cannot check either. So in a debug build each compares the names and values that went in with those
 //! that came out, and this crate's tests fail if a type has changed under it.
 
+use ciborium::Value;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const CHANGED: &str = "has changed, so its step in the converter must change too";
 
-/// A value whose fields and variants have kept their names. Their order may have changed.
+/// A value whose fields and variants have kept their names. Their order may have changed, and a new field gets its
+/// `#[serde(default)]`, or `None`.
 #[track_caller]
 pub(crate) fn same<T: Serialize + DeserializeOwned>(old: &impl Serialize) -> T {
-    checked(old, serde_json::from_slice(&serde_json::to_vec(old).expect("released types have a JSON form")))
+    let mut bytes = Vec::new();
+    ciborium::into_writer(old, &mut bytes).expect("writing to memory cannot fail");
+    checked(old, ciborium::from_reader(&*bytes))
 }
 
 /// A struct with private fields, from the value of each, in order.
@@ -38,12 +42,25 @@ fn checked<T: Serialize>(old: &impl Serialize, new: Result<T, impl std::fmt::Dis
     let name = std::any::type_name::<T>();
     match new {
         Ok(new) => {
-            debug_assert!(
-                serde_json::to_value(old).ok() == serde_json::to_value(&new).ok(),
-                "{name} {CHANGED}"
-            );
+            debug_assert!(is_kept(&tree(old), &tree(&new)), "{name} {CHANGED}");
             new
         }
         Err(error) => panic!("{name} {CHANGED}: {error}"),
+    }
+}
+
+fn tree(value: &impl Serialize) -> Value {
+    Value::serialized(value).expect("stored types have a CBOR form")
+}
+
+fn is_kept(old: &Value, new: &Value) -> bool {
+    match (old, new) {
+        (Value::Map(old), Value::Map(new)) => {
+            old.iter().all(|(name, old)| new.iter().any(|(key, new)| key == name && is_kept(old, new)))
+        }
+        (Value::Array(old), Value::Array(new)) => {
+            old.len() == new.len() && old.iter().zip(new).all(|(old, new)| is_kept(old, new))
+        }
+        _ => old == new,
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_model::{Lineage, NodeName, Plan, Role, RuleId, Time};
 use ipnet::IpNet;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::{Event, Ledger, Progress, Rule};
 
@@ -15,18 +15,9 @@ pub struct Hooks {
     /// Why each failing hook fails.
     pub trouble: BTreeMap<String, String>,
     /// For each hook whose receiver keeps a state, the subjects that it has or may have on.
-    #[serde(serialize_with = "as_pairs")]
     pub told: BTreeMap<String, BTreeMap<Subject, Told>>,
     /// Rises whenever a call is put in doubt behind the leader's back, or a rule goes to another incident with no event.
     pub doubts: u64,
-}
-
-/// A subject can be no key in JSON. Postcard writes a list of pairs just as it does a map.
-fn as_pairs<S: Serializer>(
-    told: &BTreeMap<String, BTreeMap<Subject, Told>>,
-    to: S,
-) -> Result<S::Ok, S::Error> {
-    to.collect_map(told.iter().map(|(hook, calls)| (hook, Vec::from_iter(calls))))
 }
 
 /// What a hook can switch on and off.

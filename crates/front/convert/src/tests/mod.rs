@@ -3,12 +3,23 @@
 //! `experiments/histories-of-VERSION.patch` made them.
 
 use bytes::Bytes;
+use ciborium::Value;
 use floodwall_rules::{Origin, Rule, SealKey, Unblocked};
-use serde_json::Value;
 
 use crate::frozen::{self, StoredLedger};
 use crate::tables::decode;
-use crate::{ledger, log};
+use crate::to_v060::{ledger, log};
+use crate::unchanged::same;
+
+mod v060;
+
+fn todays_ledger(old: &frozen::Ledger, plan: Option<&frozen::Plan>) -> floodwall_rules::Ledger {
+    same(&ledger::ledger(old, plan))
+}
+
+fn todays_filter(old: &frozen::Filter) -> floodwall_model::Filter {
+    same(&ledger::filter(old))
+}
 
 /// `unkept` names the parts of a state that the release's snapshots lacked.
 fn assert_replayed_as_released(packed: &[u8], unkept: &[&str]) {
@@ -18,7 +29,7 @@ fn assert_replayed_as_released(packed: &[u8], unkept: &[&str]) {
         let mut old = log::released_state(snapshot, commands).unwrap();
         // They say which of an operator's matches a flood added.
         old.ledger.tail.notes.retain(|_, _| !unkept.contains(&"notes"));
-        serde_json::to_value(log::state(&old)).unwrap()
+        Value::serialized(&crate::state::state(log::state(&old))).unwrap()
     };
     for (seed, (log, snapshot)) in histories.iter().enumerate() {
         assert_alike(&state(None, log), &state(Some(snapshot), &[]), unkept, &format!("history {seed}"));
@@ -27,9 +38,12 @@ fn assert_replayed_as_released(packed: &[u8], unkept: &[&str]) {
 
 fn assert_alike(replayed: &Value, released: &Value, unkept: &[&str], path: &str) {
     match (replayed, released) {
-        (Value::Object(replayed), Value::Object(released)) if replayed.keys().eq(released.keys()) => {
-            for name in replayed.keys().filter(|name| !unkept.contains(&name.as_str())) {
-                assert_alike(&replayed[name], &released[name], unkept, &format!("{path}, {name}"));
+        (Value::Map(replayed), Value::Map(released)) if replayed.len() == released.len() => {
+            for ((name, replayed), (key, released)) in replayed.iter().zip(released) {
+                assert_eq!(name, key, "{path}");
+                if !name.as_text().is_some_and(|name| unkept.contains(&name)) {
+                    assert_alike(replayed, released, unkept, &format!("{path}, {name:?}"));
+                }
             }
         }
         (Value::Array(replayed), Value::Array(released)) if replayed.len() == released.len() => {
@@ -69,9 +83,9 @@ fn the_evidence_in_a_log_of_0_3_0_gives_the_rules_and_covers_that_it_gave_then()
     let mut replayed = frozen::Ledger::from(first);
     log.iter().for_each(|(at, command)| drop(replayed.apply(command, *at, &plan)));
     replayed.tail.notes.clear();
-    let [replayed, last] = [replayed, last.into()].map(|old| ledger::ledger(&old, Some(&plan)));
-    let json = |ledger| serde_json::to_value(ledger).unwrap();
-    assert_alike(&json(&replayed), &json(&last), &["notes", "barrier"], "the ledger");
+    let [replayed, last] = [replayed, last.into()].map(|old| todays_ledger(&old, Some(&plan)));
+    let tree = |ledger| Value::serialized(ledger).unwrap();
+    assert_alike(&tree(&replayed), &tree(&last), &["notes", "barrier"], "the ledger");
 
     let has = |wanted: fn(&Rule) -> bool| {
         last.rules().chain(last.alerts()).chain(last.history()).any(|it| wanted(it))
@@ -87,14 +101,14 @@ fn the_evidence_in_a_log_of_0_3_0_gives_the_rules_and_covers_that_it_gave_then()
 fn the_ledgers_of_0_4_0_open_whole_with_and_without_a_key() {
     let (ledgers, filters): ([frozen::Ledger; 2], Vec<frozen::Filter>) =
         decode(include_bytes!("ledger-0.4.0.postcard")).unwrap();
-    let [keyless, keyed] = ledgers.each_ref().map(|old| ledger::ledger(old, None));
+    let [keyless, keyed] = ledgers.each_ref().map(|old| todays_ledger(old, None));
     assert_eq!(keyless, Default::default());
     assert_eq!(keyed.seal_key(), Some(&SealKey([7; 32])));
     assert!(keyed.rules().all(|rule| rule.filter.seniority.grants[0].version == rule.first_version));
     let effect =
         |it: floodwall_model::Filter| (it.shown_matches(), it.rule_id, it.target, it.except, it.mitigation);
     assert!(
-        filters.len() == 2 && keyed.filters().map(effect).eq(filters.iter().map(ledger::filter).map(effect))
+        filters.len() == 2 && keyed.filters().map(effect).eq(filters.iter().map(todays_filter).map(effect))
     );
     assert_eq!((keyed.alerts().len(), keyed.history().count()), (1, 1));
 }
@@ -106,8 +120,8 @@ fn what_a_flood_added_to_an_operators_rule_stays_the_floods() {
     let mut widened = 0;
     for (_, snapshot) in &histories {
         let old = log::released_state(Some(snapshot), &[]).unwrap().ledger;
-        for rule in ledger::ledger(&old, None).rules() {
-            let (before, target) = (ledger::filter(&old.rules[&rule.target()].filter), rule.target());
+        for rule in todays_ledger(&old, None).rules() {
+            let (before, target) = (todays_filter(&old.rules[&rule.target()].filter), rule.target());
             let own = old.tail.notes.get(&target).and_then(|notes| notes.own);
             assert_eq!((rule.filter.whole(), rule.filter.actions()), (before.whole(), before.actions()));
             assert_eq!(rule.filter.classes.is_empty(), !rule.orders.is_empty() && own.is_none());

@@ -2,14 +2,15 @@
 
 use std::net::SocketAddr;
 
-use floodwall_model::Time;
-use floodwall_wire::veto::Vetoes;
+use crate::v060::model::Time;
+use crate::v060::wire::veto::Vetoes;
 use redb::{ReadableTable, WriteTransaction};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use super::ledger;
+use crate::frozen;
 use crate::tables::{Result, decode, encode, open, rewrite};
-use crate::{frozen, ledger};
 
 pub(crate) fn convert(transaction: &WriteTransaction) -> Result {
     rewrite::<()>(transaction, "rules", |bytes| {

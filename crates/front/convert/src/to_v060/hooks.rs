@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodwall_model::Time;
-use floodwall_rules::{EventKind, Hooks, Strays, Subject, Told};
+use crate::v060::model::Time;
+use crate::v060::rules::{EventKind, Hooks, Strays, Subject, Told};
 
+use super::ledger;
+use crate::frozen;
 use crate::unchanged::same;
-use crate::{frozen, ledger};
 
 const BANNED: Told = Told {
     is_on: true,

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodwall_model::{Abilities, Action, ClassSet, Crossing, EdgeKinds, Filter, Lineage, Time};
-use floodwall_rules::{Description, Event, Facet, Ledger, Measure, Order, Origin, Part, Parts, Rule};
-use floodwall_wire::veto::{Cutoff, Veto, Vetoes};
+use crate::v060::model::{Abilities, Action, ClassSet, Crossing, EdgeKinds, Filter, Lineage, Time};
+use crate::v060::rules::{Description, Event, Facet, Ledger, Measure, Order, Origin, Part, Parts, Rule};
+use crate::v060::wire::veto::{Cutoff, Veto, Vetoes};
 use ipnet::IpNet;
 use serde::Serialize;
 
@@ -20,7 +20,7 @@ pub(crate) fn ledger(old: &frozen::Ledger, plan: Option<&frozen::Plan>) -> Ledge
         let by_row = plan.and_then(|plan| plan.customers.row_around(target)).map(|row| same(&row.action));
         let mut rule = rule_with(frozen, own, by_row);
         let whole = Filter { except: Vec::new(), ..rule.filter.clone() };
-        floodwall_rules::policy::seniority::succeed(&mut rule.filter, &whole, old.version + 1);
+        crate::v060::rules::policy::seniority::succeed(&mut rule.filter, &whole, old.version + 1);
         rule
     };
     let by_target = |rules: &BTreeMap<IpNet, Arc<frozen::Rule>>| {
@@ -41,7 +41,7 @@ pub(crate) fn ledger(old: &frozen::Ledger, plan: Option<&frozen::Plan>) -> Ledge
         enforcers: Vec::<String>::new(),
         vetoes: vetoes(old),
         changes: fields! { recent: Vec::<u64>::new(), dropped: old.journal.sequence, kept_after: old.version },
-        abilities: Abilities { divert, blackhole, ..Abilities::NONE },
+        abilities: Abilities { divert, blackhole, kinds: EdgeKinds::UNKNOWN },
         rules: by_target(&old.rules),
         alerts: by_target(&old.alerts),
         sightings: by_target(&BTreeMap::new()),
@@ -56,11 +56,11 @@ pub(crate) fn ledger(old: &frozen::Ledger, plan: Option<&frozen::Plan>) -> Ledge
             pages: Vec::<()>::new(),
             dropped: 0u64,
         },
-        attacks: floodwall_rules::Attacks::default(),
+        attacks: crate::v060::rules::Attacks::default(),
         tail: fields! {
             seal_key: old.tail.seal_key,
             notes: BTreeMap::from_iter(old.tail.notes.iter().map(|(target, old)| (target, notes(old)))),
-            hooks: crate::hooks::hooks(old),
+            hooks: super::hooks::hooks(old),
             expiries: Vec::<()>::new(),
         },
     }
@@ -128,7 +128,12 @@ fn rule_with(old: &frozen::Rule, own: Option<ClassSet>, by_row: Option<Action>) 
         other => same(other),
     };
     // Releases did not record when a rule was widened, so all of it dates from its start.
-    floodwall_rules::policy::seniority::begin(&mut filter, [], old.first_version, old.hold_seconds.is_none());
+    crate::v060::rules::policy::seniority::begin(
+        &mut filter,
+        [],
+        old.first_version,
+        old.hold_seconds.is_none(),
+    );
     Rule {
         filter,
         customer: old.customer.clone(),

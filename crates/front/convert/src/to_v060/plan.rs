@@ -1,13 +1,9 @@
-//! Plans, and a node's cache of them.
+//! Plans.
 
-use floodwall_model::routers::{Router, Settings};
-use floodwall_model::{Limits, Member, Plan, Policy, Row};
-use floodwall_node::seam::encode_plan;
-use redb::WriteTransaction;
-use xxhash_rust::xxh3::xxh3_64;
+use crate::v060::model::routers::{Router, Settings};
+use crate::v060::model::{Limits, Member, Plan, Policy, Row};
 
 use crate::frozen;
-use crate::tables::{Result, decode, open};
 use crate::unchanged::same;
 
 pub(crate) fn plan(old: &frozen::Plan) -> Plan {
@@ -85,15 +81,4 @@ fn router(old: &frozen::Router) -> Router {
         no_sequence: old.flags & 2 != 0,
         ..Router::new(old.address)
     }
-}
-
-/// A plan is cached under the digest of its bytes. It gets the bytes that the controllers give it, so no node fetches it again.
-pub(crate) fn convert_cache(transaction: &WriteTransaction) -> Result {
-    let (mut table, mut plans) = (open::<u64>(transaction, "plans")?, Vec::new());
-    while let Some((digest, bytes)) = table.pop_first()? {
-        if xxh3_64(bytes.value()) == digest.value() {
-            plans.push(encode_plan(&plan(&decode(&zstd::decode_all(bytes.value())?)?)));
-        }
-    }
-    plans.iter().try_for_each(|bytes| Ok(table.insert(xxh3_64(bytes), &**bytes).map(drop)?))
 }

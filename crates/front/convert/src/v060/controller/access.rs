@@ -1,0 +1,153 @@
+//! Who may do what, and who did: the named tokens and the audit log.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::v060::model::{Privilege, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::v060::controller::audit::AuditLog;
+
+const MOST_TOKENS: usize = 10_000;
+
+/// The holder of the token that came with a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Actor {
+    pub(crate) name: String,
+    /// A named token's digest. `None` for the tokens in the cluster's folder.
+    pub(crate) digest: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Token {
+    pub(crate) name: String,
+    pub(crate) privilege: Privilege,
+    /// The token itself is never stored.
+    pub(crate) digest: String,
+    pub(crate) created_at: Time,
+    pub(crate) created_by: String,
+    pub(crate) terms: Terms,
+}
+
+/// What narrows a token beyond its role.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    pub(crate) expires_at: Option<Time>,
+    /// It sees nothing but this customer's.
+    pub(crate) customer: Option<String>,
+    /// With any, it is a proxy's. It then acts only for the user that the proxy names, with what that user's groups grant.
+    pub(crate) groups: BTreeMap<String, String>,
+}
+
+impl Token {
+    pub(crate) fn has_expired(&self, now: Time) -> bool {
+        self.terms.expires_at.is_some_and(|end| end <= now)
+    }
+}
+
+/// The digests of a bundle's two tokens, and of all that its folder has renewed them from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct FolderTokens {
+    pub(crate) digests: Vec<String>,
+    pub(crate) replaces: BTreeSet<String>,
+}
+
+/// What an operator asked for, as the audit log words it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Deed {
+    pub(crate) by: Actor,
+    /// One word, such as `block` or `reload`.
+    pub(crate) action: String,
+    /// What it was done to. The rule or the plan that came of it is added.
+    pub(crate) subject: String,
+    pub(crate) comment: String,
+}
+
+impl Deed {
+    pub(crate) fn new(by: &Actor, action: &str, subject: impl ToString) -> Self {
+        Self { by: by.clone(), action: action.into(), subject: subject.to_string(), comment: String::new() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Denial {
+    Revoked,
+    NameTaken(String),
+    NoSuchToken(String),
+    TooManyTokens,
+    TooManyChanges,
+    OtherDrain,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Access {
+    /// By digest.
+    tokens: BTreeMap<String, Token>,
+    pub(crate) log: AuditLog,
+    /// The digests of the revoked tokens, the folder's included.
+    revoked: BTreeSet<String>,
+    /// The digests of the folder's tokens. Like named ones, they are valid only while they are listed.
+    pub(crate) folder: Vec<String>,
+}
+
+impl Access {
+    pub(crate) fn tokens(&self) -> impl Iterator<Item = &Token> {
+        self.tokens.values()
+    }
+
+    /// Checked as the log is applied, so that no change follows its token's revocation.
+    pub(crate) fn admit(&self, actor: &Actor) -> Result<(), Denial> {
+        let is_valid = actor.digest.as_ref().is_none_or(|digest| self.tokens.contains_key(digest));
+        is_valid.then_some(()).ok_or(Denial::Revoked)
+    }
+
+    pub(crate) fn add(&mut self, token: Token) -> Result<(), Denial> {
+        if self.tokens().any(|other| other.name == token.name && other.has_expired(token.created_at)) {
+            self.revoke(token.name.clone())?;
+        }
+        if self.tokens().any(|other| other.name == token.name) {
+            return Err(Denial::NameTaken(token.name));
+        }
+        if self.tokens.len() == MOST_TOKENS {
+            return Err(Denial::TooManyTokens);
+        }
+        self.tokens.insert(token.digest.clone(), token);
+        Ok(())
+    }
+
+    pub(crate) fn revoke(&mut self, name: String) -> Result<(), Denial> {
+        let token = self.tokens().find(|token| token.name == name);
+        let digest = token.map(|token| token.digest.clone()).ok_or(Denial::NoSuchToken(name))?;
+        self.tokens.remove(&digest);
+        self.revoked.insert(digest);
+        Ok(())
+    }
+
+    /// Whether these are the first tokens of the folder, or a renewal of those that are listed.
+    pub(crate) fn would_list(&self, FolderTokens { digests, replaces }: &FolderTokens) -> bool {
+        !digests.is_empty()
+            && digests.iter().all(|digest| !self.revoked.contains(digest))
+            && self.folder.iter().all(|listed| replaces.contains(listed))
+    }
+
+    /// Says whether they replaced others.
+    pub(crate) fn list(&mut self, tokens: FolderTokens) -> bool {
+        if !self.would_list(&tokens) {
+            return false;
+        }
+        self.revoked.extend(tokens.replaces);
+        !std::mem::replace(&mut self.folder, tokens.digests).is_empty()
+    }
+
+    /// Returns the names of the named ones.
+    pub(crate) fn revoke_all(&mut self) -> Vec<String> {
+        self.revoked.extend(self.folder.drain(..).chain(self.tokens.keys().cloned()));
+        std::mem::take(&mut self.tokens)
+            .into_values()
+            .map(|it| format!("{} ({})", it.name, it.privilege.name()))
+            .collect()
+    }
+
+    pub(crate) fn record(&mut self, deed: Deed, at: Time) {
+        self.log.record(deed, at);
+    }
+}

@@ -1,0 +1,212 @@
+//! What the controllers replicate: the plans, the ledger of rules, the named tokens and the audit log.
+
+use std::sync::Arc;
+
+use crate::v060::model::{Lineage, NodeName, Place, Time};
+use crate::v060::rules::{Command, Ledger, Origin, Refusal, Rule};
+use serde::{Deserialize, Serialize};
+
+use crate::v060::controller::access::{Access, Actor, Deed, Denial, FolderTokens, Token};
+use crate::v060::controller::drains::{Drain, Drains};
+use crate::v060::controller::files::Draft;
+use crate::v060::controller::plans::{Found, Registry, Rejection, Reloaded};
+
+/// One entry of the log.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    /// True time at the controller that proposed it.
+    pub(crate) at: Time,
+    pub(crate) change: Change,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Change {
+    Rules(Vec<Command>),
+    /// The first change after a restore.
+    Begin(Lineage),
+    /// An operator's request. If it succeeds, it enters the audit log in the same step.
+    Asked(Deed, Request),
+    /// New places for some rows of the plan with this version.
+    MoveRows(u64, Vec<Place>),
+    /// A controller has started.
+    Started(NodeName, Found),
+    /// A controller has started with these.
+    Tokens(NodeName, FolderTokens),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Rules(Command),
+    AddToken(Box<Token>),
+    RevokeToken(String),
+    Reload(Box<Draft>),
+    /// With the count of drains against which it was judged.
+    BeginDrain(Drain, u64),
+    EndDrain(String),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    /// That of the last command.
+    Rules(Result<Option<Arc<Rule>>, Refusal>),
+    Reloaded(Result<Reloaded, Rejection>),
+    Denied(Denial),
+    Nothing,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub(crate) registry: Registry,
+    pub(crate) ledger: Ledger,
+    pub(crate) access: Access,
+    pub(crate) lineage: Lineage,
+    /// The number of its first plan, or zero if no restore began it.
+    pub(crate) first_plan: u64,
+    /// When a restore began it.
+    pub(crate) restored_at: Option<Time>,
+    pub(crate) drains: Drains,
+}
+
+impl State {
+    pub(crate) fn apply(&mut self, Proposal { at, change }: Proposal) -> Outcome {
+        let before = self.registry.meaning;
+        let room = self.registry.newest().map(|plan| (plan.policy.budget, plan.policy.trusted.len()));
+        let mut outcome = Outcome::Nothing;
+        match change {
+            Change::Rules(commands) => outcome = self.command(&commands, at),
+            Change::Asked(deed, request) => {
+                outcome = self.answer(deed, request, at).unwrap_or_else(Outcome::Denied);
+            }
+            Change::Started(controller, found) => {
+                let found = match found {
+                    Found::Draft(draft) if self.check_budget(&draft, at).is_err() => Found::Unusable,
+                    found => found,
+                };
+                self.handle_start(controller, at, |registry, name| registry.handle_start(name, found, at));
+            }
+            Change::MoveRows(version, places) => {
+                outcome = Outcome::Reloaded(self.registry.move_rows(version, places, at));
+            }
+            Change::Begin(lineage) => self.begin(lineage, at),
+            Change::Tokens(controller, tokens) => {
+                if self.access.list(tokens) {
+                    self.access
+                        .record(Deed::new(&files_of(&controller), "renew-tokens", "operator, read-only"), at);
+                }
+            }
+        }
+        if let Some(plan) = self.registry.newest().filter(|_| self.registry.meaning != before) {
+            self.ledger.apply_plan(plan, at);
+            if room.is_some_and(|(budget, trusted)| {
+                plan.policy.budget < budget || plan.policy.trusted.len() > trusted
+            }) {
+                self.ledger.favour_large_floods(at);
+            }
+        }
+        if let Some(plans) = &self.registry.plans {
+            self.ledger.follow_plans(plans, self.registry.meaning != before, at);
+        }
+        outcome
+    }
+}
+
+impl State {
+    fn begin_plans(&mut self, at: Time) {
+        self.registry.begin_lineage(at);
+        self.first_plan = self.registry.version();
+    }
+
+    fn begin(&mut self, lineage: Lineage, at: Time) {
+        if std::mem::replace(&mut self.lineage, lineage) == lineage {
+            return;
+        }
+        let by = Actor { name: "the controllers".into(), digest: None };
+        let subject = match self.registry.version() {
+            0 => format!("lineage {lineage}, with no backup"),
+            version => format!("lineage {lineage}, from a backup of plan {version}"),
+        };
+        self.access.record(Deed::new(&by, "restore", subject), at);
+        for token in self.access.revoke_all() {
+            self.access.record(Deed::new(&by, "revoke-token", token), at);
+        }
+        self.begin_plans(at);
+        self.ledger.begin_lineage(lineage, at);
+        (self.restored_at, self.drains) = (Some(at), Drains::default());
+    }
+
+    fn command(&mut self, commands: &[Command], at: Time) -> Outcome {
+        let Some(plans) = &self.registry.plans else { return Outcome::Nothing };
+        let outcomes = commands.iter().map(|command| self.ledger.apply(command, at, plans.newest()));
+        outcomes.fold(Outcome::Nothing, |_, outcome| Outcome::Rules(outcome))
+    }
+
+    fn handle_start(&mut self, controller: NodeName, at: Time, start: impl FnOnce(&mut Registry, NodeName)) {
+        let before = self.registry.version();
+        start(&mut self.registry, controller.clone());
+        if before == 0 && self.lineage != Lineage::FIRST {
+            self.begin_plans(at);
+            self.registry.revisions.retain(|revision| revision.version > 1);
+        }
+        if self.registry.version() != before {
+            let by = files_of(&controller);
+            self.access.record(Deed::new(&by, "start", format!("plan {}", self.registry.version())), at);
+        }
+    }
+
+    /// Nothing evicts an operator's rule, so a plan may not lower the budget below those that it would leave in force.
+    fn check_budget(&self, Draft { plan, .. }: &Draft, at: Time) -> Result<(), Rejection> {
+        if self.registry.newest().is_none_or(|newest| newest.policy.budget <= plan.policy.budget) {
+            return Ok(());
+        }
+        let mut ledger = self.ledger.clone();
+        ledger.apply_plan(plan, at);
+        let own = ledger.rules().filter(|rule| matches!(rule.origin, Origin::Operator { .. })).count();
+        if own > plan.policy.budget as usize { Err(Rejection::BudgetTooLow(own)) } else { Ok(()) }
+    }
+
+    fn answer(&mut self, mut deed: Deed, request: Request, at: Time) -> Result<Outcome, Denial> {
+        self.access.admit(&deed.by)?;
+        let (outcome, result) = match request {
+            Request::Rules(command) => match self.command(&[command], at) {
+                Outcome::Rules(Ok(rule)) => {
+                    let result = rule.as_ref().map(|rule| format!("{} {}", rule.target(), rule.id()));
+                    (Outcome::Rules(Ok(rule)), result)
+                }
+                refused => return Ok(refused),
+            },
+            Request::Reload(draft) => {
+                let fits = self.check_budget(&draft, at);
+                reloaded(fits.and_then(|()| self.registry.reload(*draft, &deed.by.name, at)))
+            }
+            Request::BeginDrain(drain, judged) => {
+                self.drains.begin(drain, judged, at).map(|()| (Outcome::Nothing, None))?
+            }
+            Request::EndDrain(target) => {
+                self.drains.end(&target);
+                (Outcome::Nothing, None)
+            }
+            Request::AddToken(token) => self.access.add(*token).map(|()| (Outcome::Nothing, None))?,
+            Request::RevokeToken(name) => self.access.revoke(name).map(|()| (Outcome::Nothing, None))?,
+        };
+        if matches!(outcome, Outcome::Reloaded(_)) && result.is_none() {
+            return Ok(outcome);
+        }
+        deed.subject = match result {
+            Some(result) if deed.subject.is_empty() => result,
+            Some(result) => format!("{result}: {}", deed.subject),
+            None => deed.subject,
+        };
+        self.access.record(deed, at);
+        Ok(outcome)
+    }
+}
+
+fn files_of(controller: &str) -> Actor {
+    Actor { name: format!("{controller} (files)"), digest: None }
+}
+
+/// A reload's outcome, and the plan that came of it, if one did.
+fn reloaded(outcome: Result<Reloaded, Rejection>) -> (Outcome, Option<String>) {
+    let plan = outcome.as_ref().ok().filter(|done| done.changed).map(|done| format!("plan {}", done.version));
+    (Outcome::Reloaded(outcome), plan)
+}

@@ -1,0 +1,51 @@
+//! Which plans sent each address to the same shard.
+//!
+//! Counts can wait to be saved for longer than the plans under which they were made are kept, and a replica that has
+//! restarted never knew those. So every plan carries this short history.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::v060::model::{Epoch, Plan, ShardId};
+
+/// The longest that a collector keeps counts whose minute is not saved.
+pub(crate) const UNSAVED_FOR: Duration = Duration::from_secs(3600);
+const MOST_ERAS: usize = 1024;
+
+/// Plans in a row, from each of which to the next no address moved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Era {
+    pub(crate) versions: RangeInclusive<u64>,
+    /// The first window of the first.
+    pub(crate) from: Epoch,
+    pub(crate) shards: ShardId,
+}
+
+impl Plan {
+    /// Oldest first, and ending with its own.
+    pub(crate) fn eras(&self) -> impl Iterator<Item = Era> {
+        let told = self.customers.eras.iter().filter(|era| *era.versions.end() <= self.version);
+        // A first plan follows none, and a restored one has been given a new number.
+        let is_told = told.clone().any(|era| *era.versions.end() == self.version);
+        told.cloned().chain((!is_told).then(|| self.own_era()))
+    }
+
+    fn own_era(&self) -> Era {
+        Era { versions: self.version..=self.version, from: self.from, shards: self.shards }
+    }
+
+    pub(crate) fn follow_eras(&mut self, earlier: &Self) {
+        let mut eras = Vec::from_iter(earlier.eras());
+        match eras.last_mut().filter(|_| self.keeps_routes_of(earlier)) {
+            Some(last) => last.versions = *last.versions.start()..=self.version,
+            None => eras.push(self.own_era()),
+        }
+        let needed_from = self.from - 2 * UNSAVED_FOR.as_secs() as Epoch;
+        let over = eras[1..].iter().take_while(|next| next.from < needed_from).count();
+        eras.drain(..over.max(eras.len().saturating_sub(MOST_ERAS)));
+        self.customers.eras = Arc::new(eras);
+    }
+}

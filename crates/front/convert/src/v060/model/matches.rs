@@ -1,0 +1,127 @@
+//! The parts of a filter: which packets each one hits, and what it does to them.
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::v060::model::{Action, Class, ClassSet, Protocol};
+
+/// A packet is hit if it meets every field that is set. Ranges include both ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Selector {
+    pub(crate) protocol: Protocol,
+    pub(crate) src: Option<IpNet>,
+    pub(crate) src_port: Option<(u16, u16)>,
+    pub(crate) dst_port: Option<(u16, u16)>,
+    /// It includes the IP header.
+    pub(crate) length: Option<(u16, u16)>,
+    pub(crate) tcp_flags: Option<TcpFlags>,
+    /// Only fragments after the first, which ports and flags never match.
+    pub(crate) fragment: bool,
+}
+
+/// Masks of the flags byte of a TCP header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct TcpFlags {
+    pub(crate) set: u8,
+    pub(crate) clear: u8,
+}
+
+impl TcpFlags {
+    /// SYN without ACK.
+    pub(crate) const SYN: Self = Self { set: 0x02, clear: 0x10 };
+}
+
+/// One part of a filter. Where matches overlap, the stricter action wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Match {
+    pub(crate) selector: Selector,
+    pub(crate) action: Action,
+}
+
+impl Match {
+    /// Whether `other` adds nothing to it.
+    pub(crate) fn holds(self, other: Self) -> bool {
+        self.action.allowed_bps() <= other.action.allowed_bps() && self.selector.holds(other.selector)
+    }
+}
+
+impl Selector {
+    pub(crate) const fn whole(protocol: Protocol) -> Self {
+        Self {
+            protocol,
+            src: None,
+            src_port: None,
+            dst_port: None,
+            length: None,
+            tcp_flags: None,
+            fragment: false,
+        }
+    }
+
+    /// Whether it hits every packet that `other` does.
+    pub(crate) fn holds(self, other: Self) -> bool {
+        self.and(other) == Some(other)
+    }
+
+    /// The classes of which some selectors hit every packet.
+    pub(crate) fn whole_classes(selectors: impl Iterator<Item = Self>) -> ClassSet {
+        let selectors = smallvec::SmallVec::<[Self; 8]>::from_iter(selectors);
+        let touched = selectors.iter().fold(ClassSet::NONE, |all, it| all | it.protocol.classes());
+        let is_hit = |part: Self| selectors.iter().any(|it| it.holds(part));
+        touched.iter().filter(|class| Self::for_classes((*class).into()).all(is_hit)).collect()
+    }
+
+    /// Whether no packet can meet all of its fields.
+    pub(crate) fn is_empty(self) -> bool {
+        let has_ports = self.src_port.or(self.dst_port).is_some();
+        [self.src_port, self.dst_port, self.length].into_iter().flatten().any(|(first, last)| first > last)
+            || (has_ports && (self.fragment || !matches!(self.protocol, Protocol::Tcp | Protocol::Udp)))
+            || (self.tcp_flags)
+                .is_some_and(|it| it.set & it.clear != 0 || self.fragment || self.protocol != Protocol::Tcp)
+    }
+
+    /// The packets that both hit, if there are any.
+    pub(crate) fn and(self, other: Self) -> Option<Self> {
+        let range = |own: Option<(u16, u16)>, other| {
+            own.into_iter().chain(other).reduce(|own, other| (own.0.max(other.0), own.1.min(other.1)))
+        };
+        let sources = || self.src.into_iter().chain(other.src);
+        let both = Self {
+            protocol: self.protocol,
+            src: sources().max_by_key(IpNet::prefix_len),
+            src_port: range(self.src_port, other.src_port),
+            dst_port: range(self.dst_port, other.dst_port),
+            length: range(self.length, other.length),
+            tcp_flags: (self.tcp_flags.into_iter().chain(other.tcp_flags))
+                .reduce(|own, other| TcpFlags { set: own.set | other.set, clear: own.clear | other.clear }),
+            fragment: self.fragment || other.fragment,
+        };
+        let do_sources_nest = both.src.is_none_or(|narrower| sources().all(|it| it.contains(&narrower)));
+        (self.protocol == other.protocol && do_sources_nest && !both.is_empty()).then_some(both)
+    }
+
+    /// The signature that it lies within, or else every class of its protocol.
+    pub(crate) fn classes(self) -> ClassSet {
+        let all = self.protocol.classes();
+        if self == Self::whole(self.protocol) {
+            return all;
+        }
+        let holds = |class: &Class| Self::for_classes((*class).into()).any(|it| it.holds(self));
+        all.without(self.protocol.plain().into()).iter().find(holds).map_or(all, ClassSet::from)
+    }
+
+    /// The selectors, with no packet in common, that hit what an edge drops for these classes.
+    pub(crate) fn for_classes(classes: ClassSet) -> impl Iterator<Item = Self> {
+        let signatures = classes.signatures().flat_map(|class| {
+            let whole = Self::whole(class.protocol());
+            let by_port = class.matched_port().map(|port| Self { src_port: Some((port, port)), ..whole });
+            let by_header = match class {
+                Class::Syn => Some(Self { tcp_flags: Some(TcpFlags::SYN), ..whole }),
+                Class::Fragment => Some(Self { fragment: true, ..whole }),
+                _ => None,
+            };
+            by_header.into_iter().chain(by_port)
+        });
+        classes.whole_protocols().map(Self::whole).chain(signatures)
+    }
+}
