@@ -66,6 +66,10 @@ pub(super) fn line(header: &Header, cells: &[String]) -> String {
     line.trim_end_matches("\r\n").to_owned()
 }
 
+pub(super) fn line_end(text: &str) -> &'static str {
+    ["\r\n", "\n", "\r"].into_iter().find(|end| text.contains(end)).unwrap_or("\n")
+}
+
 /// The file's text after the edits. It gains a column for each setting that it lacked, and is not validated.
 pub fn edit_rows(source: &SourceFile, mut edits: RowEdits) -> Result<String, Error> {
     let (header, records) = Header::find(source)?;
@@ -85,7 +89,7 @@ pub fn edit_rows(source: &SourceFile, mut edits: RowEdits) -> Result<String, Err
     names.extend(added.iter().cloned());
 
     let text = &source.text;
-    let line_end = ["\r\n", "\n", "\r"].into_iter().find(|end| text.contains(end)).unwrap_or("\n");
+    let line_end = line_end(text);
     let line = |cells: &[String]| line(&header, cells);
     let filled = |old: &StringRecord, new: &Cells| {
         let cell = |(place, name): (usize, &String)| match (new.get(name), old.get(place).unwrap_or_default())

@@ -64,7 +64,7 @@ const SETTING_WORDS: [&str; 12] = [
 ];
 
 /// A heading in lower case, with underscores between its words.
-fn plain(heading: &str) -> String {
+pub(super) fn plain(heading: &str) -> String {
     let heading = heading.to_lowercase();
     heading
         .split(|c: char| !c.is_alphanumeric())

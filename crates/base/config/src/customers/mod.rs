@@ -7,6 +7,7 @@ mod header;
 mod key;
 mod owners;
 mod records;
+mod spelling;
 mod sync;
 #[cfg(test)]
 mod tests;
@@ -27,6 +28,7 @@ use self::header::{Column, Header};
 use self::key::ANY_PREFIX;
 pub use self::key::RowKey;
 pub use self::owners::Owners;
+use self::spelling::Spellings;
 pub use self::sync::{Synced, sync_rows};
 pub use self::write::{as_text_cell, settings_of, write_customers};
 use crate::rate::{self, UNLIMITED, Unit};
@@ -35,6 +37,8 @@ use crate::{Error, LimitTable, SourceFile, parse_network};
 /// Reading stops after this many bad rows.
 const MOST_PROBLEMS: usize = 10;
 const LONGEST_NAME: usize = 256;
+/// What a sync writes to make a comment of a row.
+const UNLISTED: &str = "# unlisted:";
 
 /// Reads a customer file. A limit that is absent or empty takes its value from the customer's `*` row, or else
 /// from `defaults`.
@@ -52,6 +56,7 @@ pub(crate) fn parse_at_most(
     let (mut rows, mut problems, mut offsets) = (Vec::new(), Vec::new(), HashMap::new());
     let general = Settings { limits: *defaults, ..Settings::default() };
     let (by_customer, mut totals) = (defaults::by_customer(source, general), Totals::default());
+    let with_defaults = Spellings::of(by_customer.keys().map(String::as_str));
     for record in records {
         let (span, record) = record?;
         let offset = span.start;
@@ -68,6 +73,9 @@ pub(crate) fn parse_at_most(
             parse_line(&record, &header, *settings).and_then(|Line { customer, key, settings, total }| {
                 if let Some(first) = offsets.insert(key.clone(), offset) {
                     return Err(format!("{key} is already on line {}", source.line(first)));
+                }
+                if !by_customer.is_empty() && !by_customer.contains_key(&customer) {
+                    with_defaults.check(&customer)?;
                 }
                 totals.note(source, offset, &customer, total)?;
                 match key {
@@ -116,7 +124,9 @@ fn is_filler(record: &StringRecord, header: &Header) -> bool {
             || cells().nth(header.place(Column::Prefix)) == Some(ANY_PREFIX);
         let has_prefix = cells().nth(header.place(Column::Prefix)).is_some_and(|cell| !cell.is_empty());
         match header.columns[0] {
-            Column::Remark if has_network => false,
+            Column::Remark if has_network => {
+                cells().nth(header.place(Column::Prefix)).is_some_and(is_struck_out)
+            }
             Column::Remark | Column::Customer if rest.starts_with(|c: char| c.is_ascii_digit()) => {
                 !has_prefix
             }
@@ -127,7 +137,20 @@ fn is_filler(record: &StringRecord, header: &Header) -> bool {
             _ => rest.chars().next().is_none_or(|next| next == '#' || next.is_whitespace()) || !has_network,
         }
     });
-    comment || cells().all(str::is_empty) || *record == header.headings
+    comment || is_unlisted(record, header) || cells().all(str::is_empty) || *record == header.headings
+}
+
+/// Whether a cell is a prefix behind a `#`.
+fn is_struck_out(cell: &str) -> bool {
+    cell.strip_prefix('#')
+        .map(str::trim)
+        .is_some_and(|rest| rest == ANY_PREFIX || parse_network(rest).is_ok())
+}
+
+/// The mark is on one of the two cells that every row has, so it holds however the columns are moved later.
+fn is_unlisted(record: &StringRecord, header: &Header) -> bool {
+    let cells = [Column::Customer, Column::Prefix].map(|column| record.get(header.place(column)));
+    cells.into_iter().flatten().any(|cell| cell.trim_start().starts_with(UNLISTED))
 }
 
 /// Whether a row starts with a `#` that may be meant to take it out. `#1 Hosting` is a name, and `#12` a note.
@@ -136,6 +159,12 @@ fn may_be_comment(record: &StringRecord, header: &Header) -> bool {
         let after_number = rest.trim_start_matches(|c: char| c.is_ascii_digit());
         after_number == rest || (after_number.is_empty() && header.columns[0] == Column::Customer)
     })
+}
+
+fn comment_or_note(first: &str) -> String {
+    format!(
+        "{first:?} could be a comment or a note; put a # before the prefix too for a comment, or ' before the note"
+    )
 }
 
 /// A row as it is written.
@@ -152,13 +181,18 @@ fn parse_line(record: &StringRecord, header: &Header, mut settings: Settings) ->
     if may_be_comment(record, header) {
         let first = record[0].trim();
         return Err(match header.columns[0] {
-            Column::Remark => format!(
-                "{first:?} could be a comment or a note; put a # before the prefix too for a comment, or ' before the note"
-            ),
+            Column::Remark => comment_or_note(first),
             _ => format!(
                 "{first:?} could be a comment or a name; put a space after the # for a comment, or ' before it"
             ),
         });
+    }
+    if let Some(name) =
+        record.get(header.place(Column::Customer)).map(str::trim).filter(|it| it.starts_with("# "))
+    {
+        return Err(format!(
+            "{name:?} could be a comment or a name; put a # before the line and its prefix for a comment, or ' before the name"
+        ));
     }
     // An unquoted `1,500` or `2,5G` shifts the cells after it, and each half would pass for a limit.
     let is_half = |cell: &str| cell.len() <= 3 && cell.parse::<u16>().is_ok();

@@ -1,14 +1,15 @@
 //! A list of who owns which prefixes, as an address database or `bgpq4 -j` writes it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 
 use csv::StringRecord;
 use ipnet::IpNet;
 use serde::Deserialize;
 
-use super::header::{Column, DELIMITERS, MOST_TITLE_ROWS};
+use super::header::{Column, DELIMITERS, MOST_TITLE_ROWS, plain};
 use super::records::records;
-use super::{ANY_PREFIX, parse_name};
+use super::{ANY_PREFIX, is_struck_out, parse_name};
 use crate::{Error, SourceFile, parse_network};
 
 /// What `bgpq4` calls a list that was given no name.
@@ -16,6 +17,7 @@ const UNNAMED: &str = "NN";
 
 #[derive(Debug, Default)]
 pub struct Owners {
+    pub(super) path: PathBuf,
     pub(super) by_prefix: BTreeMap<IpNet, String>,
     /// It includes those whose lists are empty.
     pub(super) named: BTreeSet<String>,
@@ -23,11 +25,13 @@ pub struct Owners {
     pub(super) notes: Vec<String>,
     /// Its last line has no end.
     pub(super) may_be_cut: bool,
+    /// For each of bgpq4's lists of a customer, whether it has a prefix of IPv4 and one of IPv6.
+    answers: BTreeMap<String, Vec<[bool; 2]>>,
 }
 
 impl Owners {
     pub fn parse(source: &SourceFile) -> Result<Self, Error> {
-        let mut owners = Self::default();
+        let mut owners = Self { path: source.path.clone(), ..Self::default() };
         match source.text.trim_start_matches('\u{feff}') {
             text if text.trim_start().starts_with('{') => owners.read_json(source, text)?,
             text if text.trim().is_empty() => {}
@@ -37,6 +41,15 @@ impl Owners {
             return Err(Error::in_file(&source.path, "it gives no prefix an owner"));
         }
         Ok(owners)
+    }
+
+    /// Whether a prefix may be missing only because a query failed. bgpq4 is asked once for each family, and then prints an
+    /// empty list, which does not say what it was for.
+    pub(super) fn may_lack(&self, customer: &str, prefix: IpNet) -> bool {
+        self.answers.get(customer).is_some_and(|lists| {
+            let answered = lists.iter().filter(|has| has[usize::from(prefix.addr().is_ipv6())]).count();
+            lists.contains(&[false; 2]) && answered < lists.len().div_ceil(2)
+        })
     }
 
     fn add(&mut self, customer: String, prefix: &str) -> Result<(), String> {
@@ -69,6 +82,9 @@ impl Owners {
                 }
                 let customer = parse_name(name.trim()).map_err(failure)?;
                 entries.iter().try_for_each(|it| self.add(customer.clone(), &it.prefix)).map_err(failure)?;
+                let has =
+                    [false, true].map(|is_v6| entries.iter().any(|it| it.prefix.contains(':') == is_v6));
+                self.answers.entry(customer.clone()).or_default().push(has);
                 self.named.insert(customer);
             }
         }
@@ -79,27 +95,40 @@ impl Owners {
         let missing = "no header was found; it must name the columns `prefix` and either `customer` or `tenant`, \
                        unless the file is the output of `bgpq4 -j`";
         let layout = Layout::find(source).ok_or_else(|| source.error(0, missing))?;
-        let mut unowned = 0;
+        let (mut unowned, mut tenants) = (0, BTreeMap::new());
         for record in records(source, layout.delimiter) {
             let (span, record) = record?;
             let (text, failure) =
                 (&source.text[span.clone()], |cause: String| source.error(span.start, cause));
             let [customer, prefix] =
                 [layout.owner, layout.prefix].map(|at| record.get(at).unwrap_or_default().trim());
-            // Some versions of NetBox show a prefix's depth with bullets.
-            let prefix = prefix.trim_start_matches(|c: char| c == '•' || c.is_whitespace());
+            let prefix = without_depth(prefix);
             let is_title = span.start < layout.offset && parse_network(prefix).is_err();
             let is_comment = record[0]
                 .trim()
                 .strip_prefix('#')
-                .is_some_and(|rest| rest.starts_with(' ') || prefix.is_empty());
+                .is_some_and(|rest| rest.starts_with(' ') || prefix.is_empty() || is_struck_out(prefix));
+            let starts_with_notes = layout.owner != 0 && layout.prefix != 0;
             let is_blank = record.iter().all(|cell| cell.trim().is_empty());
-            if text.contains(['\r', '\n']) && text.matches('"').count() % 2 == 1 {
+            if text.contains(['\r', '\n']) && layout.hides_a_row(text, prefix) {
                 return Err(failure("a quote is left open, and takes in the lines below".into()));
+            } else if is_comment && starts_with_notes && parse_network(prefix).is_ok() {
+                return Err(failure(super::comment_or_note(record[0].trim())));
             } else if is_title || is_comment || is_blank || prefix == ANY_PREFIX || record == layout.headings
             {
                 continue;
             } else if !customer.is_empty() {
+                let tenant = Vec::from_iter(
+                    layout
+                        .tenant_marks
+                        .iter()
+                        .map(|at| record.get(*at).unwrap_or_default().trim().to_owned()),
+                );
+                if *tenants.entry(customer.to_owned()).or_insert_with(|| tenant.clone()) != tenant {
+                    return Err(failure(format!(
+                        "two tenants are named {customer:?}, and would be one customer; rename one"
+                    )));
+                }
                 parse_name(customer).and_then(|name| self.add(name, prefix)).map_err(failure)?;
             } else if layout.has_tenants {
                 unowned += 1;
@@ -122,6 +151,11 @@ impl Owners {
     }
 }
 
+/// Some versions of NetBox show a prefix's depth with bullets.
+fn without_depth(prefix: &str) -> &str {
+    prefix.trim_matches(|c: char| c == '•' || c.is_whitespace())
+}
+
 /// Where a table has its owners and its prefixes.
 struct Layout {
     delimiter: u8,
@@ -131,6 +165,8 @@ struct Layout {
     prefix: usize,
     /// It is NetBox's, where a prefix need have no owner.
     has_tenants: bool,
+    /// The columns that tell two tenants of one name apart.
+    tenant_marks: Vec<usize>,
 }
 
 impl Layout {
@@ -142,9 +178,31 @@ impl Layout {
                     let tenant = headings.iter().position(|it| it.trim().eq_ignore_ascii_case("tenant"));
                     let (customer, prefix) = (place(Column::Customer), place(Column::Prefix)?);
                     let (owner, has_tenants) = (customer.or(tenant)?, customer.is_none());
-                    Some(Self { delimiter, offset: span.start, headings, owner, prefix, has_tenants })
+                    let is_mark = |at: &usize| {
+                        has_tenants && ["tenant_group", "tenant_id"].contains(&&*plain(&headings[*at]))
+                    };
+                    let tenant_marks = (0..headings.len()).filter(is_mark).collect();
+                    Some(Self {
+                        delimiter,
+                        offset: span.start,
+                        headings,
+                        owner,
+                        prefix,
+                        has_tenants,
+                        tenant_marks,
+                    })
                 },
             )
         })
+    }
+
+    /// Whether the quotes of a record with this prefix are left open, or hold a line that has another prefix in that column.
+    fn hides_a_row(&self, text: &str, prefix: &str) -> bool {
+        let unquoted = text.replace('"', "");
+        let cells = unquoted.split(['\r', '\n']).filter_map(|line| {
+            line.split(char::from(self.delimiter)).nth(self.prefix).filter(|cell| *cell != line)
+        });
+        text.matches('"').count() % 2 == 1
+            || cells.map(without_depth).any(|cell| cell != prefix && parse_network(cell).is_ok())
     }
 }

@@ -1,8 +1,8 @@
 //! Brings a customer file into line with a list of owners, and loses nothing that an operator wrote in it.
 //!
 //! Afterwards each address has the owner that the list gives it. Rows change no further than that needs, since a row is
-//! also where limits are set: an operator's narrower row stays, and a customer's narrower prefix makes none. A row that has
-//! to go becomes a comment if it has any setting or note, and returns with its prefix.
+//! also where limits are set: an operator's narrower row stays, and a customer's narrower prefix makes none. A row that its
+//! customer loses becomes a comment if it says anything, and holds again for whichever of its addresses they get back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
@@ -11,13 +11,11 @@ use std::ops::Range;
 use csv::StringRecord;
 use ipnet::IpNet;
 
-use super::edit::{filled_cells, line};
+use super::edit::{filled_cells, line, line_end};
 use super::header::{Column, Header};
-use super::{Cells, Owners, RowEdits, RowKey, edit_rows, name_of};
+use super::spelling::Spellings;
+use super::{Cells, Owners, RowEdits, RowKey, UNLISTED, edit_rows, is_unlisted, name_of};
 use crate::{Error, SourceFile};
-
-/// What makes a comment of a row.
-const UNLISTED: &str = "# unlisted: ";
 
 #[derive(Debug)]
 pub struct Synced {
@@ -31,11 +29,16 @@ pub struct Synced {
 /// With `keeps_others`, the customers that the list does not name keep the prefixes that it gives to nobody else.
 pub fn sync_rows(source: &SourceFile, mut owners: Owners, keeps_others: bool) -> Result<Synced, Error> {
     let file = Rows::read(source)?;
-    for (prefix, row) in
-        file.live.iter().filter(|(_, row)| keeps_others && !owners.named.contains(&row.customer))
-    {
-        owners.by_prefix.entry(*prefix).or_insert_with(|| row.customer.clone());
+    let known = file.customers();
+    let mut spellings = Spellings::of(known.iter().copied());
+    for new in owners.named.iter().filter(|name| !known.contains(name.as_str())) {
+        spellings.add(new).map_err(|cause| Error::in_file(&owners.path, cause))?;
     }
+    let others = file.live.iter().filter(|(prefix, row)| {
+        keeps_others && !owners.named.contains(&row.customer) && !file.is_given_away(**prefix, &owners)
+    });
+    let kept = Vec::from_iter(others.map(|(prefix, row)| (*prefix, row.customer.clone())));
+    owners.by_prefix.extend(kept);
     let mut changes = Changes::default();
     file.live.iter().for_each(|(prefix, row)| changes.review(*prefix, row, &file, &owners));
     changes.add_rows(&file, &owners);
@@ -65,24 +68,29 @@ struct Rows {
     headings: Vec<String>,
     live: BTreeMap<IpNet, Row>,
     /// Those that have been made comments.
-    unlisted: Vec<(IpNet, Row)>,
+    unlisted: BTreeMap<IpNet, Vec<Row>>,
     /// The customers that have a `*` row.
     with_defaults: BTreeSet<String>,
+    line_end: &'static str,
 }
 
 impl Rows {
     fn read(source: &SourceFile) -> Result<Self, Error> {
         let (header, records) = Header::find(source)?;
-        let (mut live, mut unlisted, mut with_defaults) = (BTreeMap::new(), Vec::new(), BTreeSet::new());
+        let (mut live, mut unlisted, mut with_defaults) =
+            (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         for record in records {
             let (span, mut record) = record?;
-            let is_unlisted = record[0].starts_with(UNLISTED);
+            let is_unlisted = record[0].starts_with(UNLISTED) || is_unlisted(&record, &header);
             if is_unlisted {
-                record = record.iter().map(|cell| cell.strip_prefix(UNLISTED).unwrap_or(cell)).collect();
+                record = record
+                    .iter()
+                    .map(|cell| cell.trim_start().strip_prefix(UNLISTED).map_or(cell, str::trim_start))
+                    .collect();
             }
             match RowKey::of(&record, &header).zip(name_of(&record, &header)) {
                 Some((RowKey::Prefix(prefix), customer)) if is_unlisted => {
-                    unlisted.push((prefix, Row { customer, span, record }))
+                    unlisted.entry(prefix).or_default().push(Row { customer, span, record })
                 }
                 Some((RowKey::Prefix(prefix), customer)) => {
                     _ = live.insert(prefix, Row { customer, span, record })
@@ -91,7 +99,39 @@ impl Rows {
                 None => {}
             }
         }
-        Ok(Self { headings: header.names(), header, live, unlisted, with_defaults })
+        Ok(Self {
+            headings: header.names(),
+            header,
+            live,
+            unlisted,
+            with_defaults,
+            line_end: line_end(&source.text),
+        })
+    }
+
+    fn customers(&self) -> BTreeSet<&str> {
+        self.live.values().map(|row| &row.customer).chain(&self.with_defaults).map(String::as_str).collect()
+    }
+
+    /// Whether the list has a row's prefix, or a wider one that was its customer's all the way down to it.
+    fn is_given_away(&self, prefix: IpNet, owners: &Owners) -> bool {
+        let is_theirs = |net: &IpNet| {
+            holding(&self.live, *net).is_some_and(|(_, it)| it.customer == self.live[&prefix].customer)
+        };
+        holding(&owners.by_prefix, prefix)
+            .is_some_and(|(listed, _)| around(prefix).take_while(is_theirs).any(|net| net == *listed))
+    }
+
+    /// A customer's rows that hold a prefix, with those that have been made comments. The narrowest is first.
+    fn own_rows(&self, customer: &str, prefix: IpNet) -> impl Iterator<Item = &Row> {
+        let at =
+            |net| self.live.get(&net).into_iter().chain(self.unlisted.get(&net).into_iter().flatten().rev());
+        around(prefix).flat_map(at).filter(move |row| row.customer == customer)
+    }
+
+    /// Whether anything is written for a customer on a prefix or around it.
+    fn has_written(&self, customer: &str, prefix: IpNet) -> bool {
+        self.own_rows(customer, prefix).any(|row| !self.cells(row).is_empty())
     }
 
     /// A row's settings and notes.
@@ -101,18 +141,25 @@ impl Rows {
             .collect()
     }
 
-    /// Under a first column of notes, it takes a mark on the prefix too to make a comment.
+    /// The mark goes on the first cell, and on the prefix too unless the first is the customer.
     fn as_comment(&self, row: &Row) -> String {
         let also =
-            if self.header.columns[0] == Column::Remark { self.header.place(Column::Prefix) } else { 0 };
-        let mark = |(place, cell)| [if place == 0 || place == also { UNLISTED } else { "" }, cell].concat();
+            if self.header.columns[0] == Column::Customer { 0 } else { self.header.place(Column::Prefix) };
+        let mark = |(place, cell)| {
+            if place == 0 || place == also { format!("{UNLISTED} {cell}") } else { String::from(cell) }
+        };
         line(&self.header, &Vec::from_iter(row.record.iter().enumerate().map(mark)))
     }
 }
 
+/// A prefix, and each wider one.
+fn around(prefix: IpNet) -> impl Iterator<Item = IpNet> {
+    successors(Some(prefix), IpNet::supernet)
+}
+
 /// The narrowest entry that holds a prefix.
 fn holding<T>(all: &BTreeMap<IpNet, T>, prefix: IpNet) -> Option<(&IpNet, &T)> {
-    successors(Some(prefix), IpNet::supernet).find_map(|it| all.get_key_value(&it))
+    around(prefix).find_map(|it| all.get_key_value(&it))
 }
 
 fn is_total(heading: &str) -> bool {
@@ -129,8 +176,8 @@ struct Changes<'a> {
     /// The new text of each row that goes or returns.
     lines: Vec<(Range<usize>, String)>,
     gone: BTreeSet<IpNet>,
-    /// Each customer that loses a row, and the one that gains it.
-    losses: BTreeSet<(&'a str, Option<&'a str>)>,
+    /// Each row that a customer loses, and the one that gains it.
+    losses: Vec<(&'a str, IpNet, Option<&'a str>)>,
     /// How many rows each note is about.
     counts: BTreeMap<&'static str, usize>,
 }
@@ -140,7 +187,7 @@ impl<'a> Changes<'a> {
         *self.counts.entry(note).or_default() += 1;
     }
 
-    /// A row changes hands if the listed prefix that holds it does.
+    /// A row changes hands if the listed prefix that holds it does, unless its new owner has settings of their own there.
     fn review(&mut self, prefix: IpNet, row: &'a Row, file: &Rows, owners: &'a Owners) {
         let listed = holding(&owners.by_prefix, prefix);
         if listed.is_some_and(|(_, owner)| *owner == row.customer) {
@@ -149,12 +196,19 @@ impl<'a> Changes<'a> {
         let heir =
             listed.filter(|(around, _)| file.live.get(around).is_some_and(|it| it.customer == row.customer));
         let cells = file.cells(row);
-        self.losses.insert((&row.customer, heir.map(|(_, owner)| &**owner)));
+        self.losses.push((&row.customer, prefix, heir.map(|(_, owner)| &**owner)));
         for (heading, total) in cells.iter().filter(|(heading, _)| is_total(heading)) {
             let defaults = self.edits.entry(RowKey::Defaults(row.customer.clone())).or_default();
             defaults.get_or_insert_default().insert(heading.clone(), total.clone());
         }
-        if let Some((_, owner)) = heir {
+        // Inside a row with settings, even an empty one says something.
+        let comment = file.has_written(&row.customer, prefix).then(|| file.as_comment(row));
+        if comment.is_some() {
+            self.count("rows that a customer loses stay in the customer file as comments, with their settings and notes");
+        }
+        if let Some((_, owner)) = heir.filter(|(_, owner)| !file.has_written(owner, prefix)) {
+            let live = line(&file.header, &Vec::from_iter(row.record.iter().map(String::from)));
+            self.lines.extend(comment.map(|comment| (row.span.clone(), comment + file.line_end + &live)));
             let personal =
                 cells.keys().filter(|it| is_total(it) || is_opt_in(it)).map(|it| (it.clone(), String::new()));
             self.edits
@@ -167,18 +221,15 @@ impl<'a> Changes<'a> {
             return;
         }
         self.gone.insert(prefix);
-        if cells.is_empty() {
-            self.lines.push((row.span.clone(), String::new()));
-        } else {
-            self.lines.push((row.span.clone(), file.as_comment(row)));
-            self.count("removed rows that have settings or notes stay in the customer file as comments");
-        }
+        self.lines.push((row.span.clone(), comment.unwrap_or_default()));
     }
 
     fn add_rows(&mut self, file: &Rows, owners: &Owners) {
         let owner_of = |prefix| holding(&owners.by_prefix, prefix).map(|(_, owner)| owner);
         let mut present = BTreeSet::from_iter(file.live.keys().filter(|it| !self.gone.contains(it)));
-        for (prefix, row) in file.unlisted.iter().rev() {
+        for (prefix, row) in
+            file.unlisted.iter().flat_map(|(prefix, rows)| rows.iter().rev().map(move |row| (prefix, row)))
+        {
             if owner_of(*prefix) == Some(&row.customer) && present.insert(prefix) {
                 // Its customer's total went to the `*` row, and may have changed since.
                 let cells = file
@@ -195,10 +246,7 @@ impl<'a> Changes<'a> {
                 self.count("prefixes inside another of the same customer's need no row");
                 continue;
             }
-            let mut around =
-                successors(prefix.supernet(), IpNet::supernet).filter_map(|it| file.live.get(&it));
-            let inherited =
-                around.find(|row| row.customer == *owner).into_iter().flat_map(|row| file.cells(row));
+            let inherited = file.own_rows(owner, *prefix).take(1).flat_map(|row| file.cells(row));
             let cells = inherited
                 .filter(|(heading, _)| !is_total(heading))
                 .map(|(heading, cell)| (heading, cell.replace(char::is_control, " ")));
@@ -209,13 +257,11 @@ impl<'a> Changes<'a> {
 
     fn doubt(&self, file: &Rows, owners: &Owners) -> Option<String> {
         let owning = BTreeSet::from_iter(owners.by_prefix.values().map(String::as_str));
-        let known = BTreeSet::from_iter(
-            file.live.values().map(|row| &row.customer).chain(&file.with_defaults).map(String::as_str),
-        );
-        self.losses.iter().find_map(|&(loser, heir)| match heir {
+        let known = file.customers();
+        self.losses.iter().find_map(|&(loser, prefix, heir)| match heir {
             _ if owners.may_be_cut => Some(format!("the list's last line has no line end, so it may have been cut short, and {loser:?} would lose a prefix")),
+            _ if owners.may_lack(loser, prefix) => Some(format!("a list of {loser:?} is empty, as after a failed query, and it would lose {prefix}")),
             _ if owning.contains(loser) => None,
-            _ if owners.named.contains(loser) => Some(format!("the list of {loser:?} is empty, so it would lose every prefix")),
             Some(heir) if file.with_defaults.contains(loser) && !known.contains(heir) => Some(format!(
                 "{heir:?} may be a new name for {loser:?}, and would lack its `*` row unless that is renamed first"
             )),
@@ -224,5 +270,7 @@ impl<'a> Changes<'a> {
     }
 }
 
+#[cfg(test)]
+mod model;
 #[cfg(test)]
 mod tests;

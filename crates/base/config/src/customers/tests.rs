@@ -297,3 +297,19 @@ fn each_customers_star_row_is_edited_apart() {
     let edited = edit_rows(&SourceFile { path: "customers.csv".into(), text }, edits.into());
     assert_eq!(edited.unwrap(), "customer,prefix,host_pps\nb,*,2k\nc,*,9k\nd,*,9k\n");
 }
+
+#[test]
+fn a_comment_is_told_from_a_row_whatever_the_other_columns_hold() {
+    let beside_an_address = "Ticket,customer,prefix,Peer\n# gone,a,#10.0.0.0/8,192.0.2.1\n1,b,11.0.0.0/8,\n";
+    assert_eq!(read(beside_an_address).unwrap().rows().len(), 1);
+    let shifted = read("Site,customer,prefix\n,# a,10.0.0.0/8\n,b,11.0.0.0/8\n").unwrap_err();
+    assert!(shifted.contains("a comment or a name"), "{shifted}");
+}
+
+#[test]
+fn a_row_that_would_miss_its_defaults_by_its_spelling_is_refused() {
+    let file = "customer,prefix,host_pps\nAcme Ltd,*,5k\nAcme Ltd,10.0.0.0/8,\nAcme\u{a0}Ltd,11.0.0.0/8,\n";
+    let error = read(file).unwrap_err();
+    assert!(error.contains("line 4") && error.contains("spelling"), "{error}");
+    assert_eq!(read(&format!("{file}Acme\u{a0}Ltd,*,\n")).unwrap().rows().len(), 2);
+}

@@ -10,12 +10,12 @@ const FILE: &str = "customer,prefix,host_pps,customer_pps,blackhole,Notes\n\
                     bolt,10.2.0.0/24\n";
 const SAME: &str = "acme,10.0.0.0/16\nbolt,10.1.0.0/23\nbolt,10.2.0.0/24\n";
 
-fn source(text: &str) -> SourceFile {
+pub(super) fn source(text: &str) -> SourceFile {
     SourceFile { path: "file".into(), text: text.into() }
 }
 
 /// Every result can be read, and a second sync changes nothing.
-fn sync_with(file: &str, list: &str, keeps_others: bool) -> Synced {
+pub(super) fn sync_with(file: &str, list: &str, keeps_others: bool) -> Synced {
     let once =
         |file: &str| sync_rows(&source(file), Owners::parse(&source(list)).unwrap(), keeps_others).unwrap();
     let synced = once(file);
@@ -66,11 +66,17 @@ fn a_prefix_that_is_split_or_merged_keeps_its_addresses_limits() {
 #[test]
 fn a_row_that_changes_hands_leaves_its_customers_total_and_opt_in_behind() {
     let swapped = sync(FILE, "bolt,10.0.0.0/16\nacme,10.1.0.0/23\nbolt,10.2.0.0/24\n");
-    let expected =
-        (FILE.replace("acme,10", "bolt,10").replace("bolt,10.1.0.0/23,50k,,yes", "acme,10.1.0.0/23,50k,,"))
-            .replace(",9M,", ",,")
-            .replace("300k,", "300k,9M");
-    assert_eq!((swapped.text, swapped.doubt), (expected, None));
+    let expected = "customer,prefix,host_pps,customer_pps,blackhole,Notes\n\
+                    acme,*,300k,9M,,gold\n\
+                    # unlisted: acme,10.0.0.0/16,,9M,,\"call,\nthen mail\"\n\
+                    bolt,10.0.0.0/16,,,,\"call,\nthen mail\"\n\
+                    # unlisted: acme,10.0.0.53/32,2M,,,resolver\n\
+                    bolt,10.0.0.53/32,2M,,,resolver\n\
+                    # a comment\n\
+                    # unlisted: bolt,10.1.0.0/23,50k,,yes,\n\
+                    acme,10.1.0.0/23,50k,,,\n\
+                    bolt,10.2.0.0/24\n";
+    assert_eq!((&*swapped.text, swapped.doubt), (expected, None));
 }
 
 #[test]
@@ -141,4 +147,71 @@ fn a_faulty_list_is_refused_with_its_cause() {
         let error = Owners::parse(&source(text)).unwrap_err().to_string();
         assert!(error.contains(cause), "{error}");
     }
+}
+
+#[test]
+fn an_empty_answer_for_one_family_or_one_of_two_sets_is_doubted() {
+    let file =
+        "customer,prefix\na,10.0.0.0/16\na,10.1.0.0/16\na,2001:db8::/32\nb,11.0.0.0/16\nb,11.1.0.0/16\n";
+    let doubt = |name: &str, answers: &[&str]| {
+        let entry =
+            |it: &&str| if it.is_empty() { String::new() } else { format!(r#"{{"prefix": "{it}"}}"#) };
+        sync_with(
+            file,
+            &String::from_iter(answers.iter().map(|it| format!(r#"{{"{name}": [{}]}}"#, entry(it)))),
+            true,
+        )
+        .doubt
+    };
+    assert!(doubt("a", &["", "2001:db8::/32"]).unwrap().contains("10.0.0.0/16"));
+    assert!(doubt("a", &["10.0.0.0/15", ""]).unwrap().contains("2001:db8::/32"));
+    assert!(doubt("b", &["11.0.0.0/16", "", "", ""]).unwrap().contains("11.1.0.0/16"));
+    assert_eq!(doubt("b", &["11.0.0.0/16", ""]), None);
+    assert_eq!(doubt("a", &["10.0.0.0/16", "2001:db8::/32"]), None);
+}
+
+#[test]
+fn another_spelling_of_a_name_is_refused() {
+    let file = source("customer,prefix\nCafé d'Or 1-2,10.0.0.0/16\nbolt,10.1.0.0/16\nBolt,10.2.0.0/16\n");
+    let try_rows = |rows: &str| {
+        sync_rows(&file, Owners::parse(&source(&format!("customer,prefix\n{rows}"))).unwrap(), true)
+    };
+    for name in ["Café\u{a0}d'Or 1-2", "Cafe\u{301} d'Or 1-2", "CAFÉ  d’Or 1–2", "Ca\u{200b}fé d'Or 1-2"]
+    {
+        let error = try_rows(&format!("{name},10.3.0.0/16\n")).unwrap_err().to_string();
+        assert!(error.contains("spelling") && error.contains(&format!("{name:?}")), "{error}");
+    }
+    assert!(try_rows("New One,10.3.0.0/16\nNew\u{a0}One,10.4.0.0/16\n").is_err());
+    try_rows("Café d'Or 12,10.3.0.0/16\nbolt,10.1.0.0/16\nBolt,10.2.0.0/16\n").unwrap();
+}
+
+#[test]
+fn no_line_of_a_list_is_passed_over_or_given_to_a_namesake() {
+    for (text, cause) in [
+        (
+            "Ticket,customer,prefix\n1,a,10.0.0.0/8\n# 4711,b,11.0.0.0/8\n",
+            "line 3: \"# 4711\" could be a comment",
+        ),
+        ("customer,prefix,note\na,10.0.0.0/8,\"\nb,11.0.0.0/8,\"\n", "line 2: a quote is left open"),
+        ("note,customer,prefix\n\",a,10.0.0.0/8\n\",b,11.0.0.0/8\n", "line 2: a quote is left open"),
+        (
+            "Prefix,Tenant,Tenant Group\n10.0.0.0/8,a,East\n11.0.0.0/8,a,West\n",
+            "line 3: two tenants are named",
+        ),
+        ("tenant,prefix,tenant_id\na,10.0.0.0/8,7\na,11.0.0.0/8,8\n", "line 3: two tenants are named"),
+    ] {
+        let error = Owners::parse(&source(text)).unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+    let commented = "Ticket,customer,prefix\n1,a,10.0.0.0/8\n# a remark\n# gone,b,#11.0.0.0/8\n";
+    assert_eq!(Owners::parse(&source(commented)).unwrap().by_prefix.len(), 1);
+}
+
+#[test]
+fn an_unlisted_row_stays_a_comment_behind_a_new_first_column_and_still_returns() {
+    let file = "customer,prefix,host_pps\na,10.0.0.0/16,5k\nb,10.0.1.0/24,9k\n";
+    let shifted = |text: &str| String::from_iter(text.lines().map(|line| format!("Site,{line}\n")));
+    let without = shifted(&sync(file, "a,10.0.0.0/16\n").text);
+    assert_eq!(parse_customers(&source(&without), &LimitTable::default()).unwrap().rows().len(), 1);
+    assert_eq!(sync(&without, "a,10.0.0.0/16\nb,10.0.1.0/24\n").text, shifted(file));
 }
