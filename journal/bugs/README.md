@@ -472,6 +472,14 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Under the package's unit, a second edit was ignored](second-edit-under-the-unit.md)
 - [A stale bundle replaced the plan at a restart](stale-bundle-borrows-a-base.md)
 - [A file from the dashboard undid a later change](upload-undoes-a-change.md)
+- [`sync` took a failed query for one address family as an answer](sync-takes-an-empty-family.md)
+- [A name in two spellings was two customers](name-in-two-spellings.md)
+- [`sync --keep-others` left the former owner's blackhole on the new owner's address](keep-others-keeps-inner-rows.md)
+- [`sync` lost a customer's limits on a prefix that came back by way of another](sync-forgets-a-former-row.md)
+- [A prefix that was split over two syncs lost its limits](sync-split-in-two-steps.md)
+- [A comment that `sync` wrote was refused, or came back to life](sync-refuses-its-own-comment.md)
+- [`sync` passed over lines of its list, and took their prefixes away](sync-skips-lines.md)
+- [Two NetBox tenants with one name became one customer](two-tenants-of-one-name.md)
 
 ## Keys, tokens and bundles
 

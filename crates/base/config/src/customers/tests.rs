@@ -311,5 +311,5 @@ fn a_row_that_would_miss_its_defaults_by_its_spelling_is_refused() {
     let file = "customer,prefix,host_pps\nAcme Ltd,*,5k\nAcme Ltd,10.0.0.0/8,\nAcme\u{a0}Ltd,11.0.0.0/8,\n";
     let error = read(file).unwrap_err();
     assert!(error.contains("line 4") && error.contains("spelling"), "{error}");
-    assert_eq!(read(&format!("{file}Acme\u{a0}Ltd,*,\n")).unwrap().rows().len(), 2);
+    assert_eq!(read(format!("{file}Acme\u{a0}Ltd,*,\n")).unwrap().rows().len(), 2);
 }
