@@ -25,6 +25,8 @@ pub enum Exchange {
     Greeting(Greeting),
     /// Asks for a `Saved`.
     Fetch(Epoch),
+    /// The sender's digest of some minutes, among which it may hold another version than the receiver.
+    Compare(RangeSet<Epoch>, u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +113,8 @@ pub struct Promise {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {
     pub saved: RangeSet<Epoch>,
+    /// Of its versions of those.
+    pub digest: u64,
     pub superseded: RangeSet<Epoch>,
     /// Minutes for which it has a vote or a candidate, and that it does not know to be saved.
     pub unsaved: RangeSet<Epoch>,

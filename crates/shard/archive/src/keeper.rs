@@ -25,6 +25,7 @@ use crate::retention;
 use crate::salvage::Salvage;
 use crate::store::{Contents, Store};
 use crate::sums::Sums;
+use crate::versions::{self, Versions};
 use crate::view::View;
 
 /// How long a starting replica that has one sibling's inventory waits for the other's.
@@ -69,6 +70,7 @@ pub(crate) struct Keeper {
     /// Its disk, even if it is an old copy, has lost no minute from before this.
     reliable_before: Epoch,
     inventory: Inventory,
+    versions: Versions,
     /// The newest that it knows of. The inventory has the one on its disk.
     retention: Retention,
     /// The file that it has set aside, until all that is sound in it has been taken over.
@@ -115,6 +117,7 @@ impl Keeper {
             is_unreadable: false,
             reliable_before: Epoch::MIN,
             inventory: Inventory::default(),
+            versions: Versions::default(),
             retention: Retention::default(),
             salvage: None,
             agreements: BTreeMap::new(),
@@ -178,6 +181,7 @@ impl Keeper {
         self.doubt_minutes();
         self.retention = self.retention.max(contents.inventory.retention);
         (self.inventory, self.unindexed) = (contents.inventory, contents.unindexed);
+        self.versions = contents.versions;
         for (start, vote) in contents.votes {
             self.agreements.entry(start).or_insert_with(|| Agreement::resume(vote));
         }
@@ -276,10 +280,28 @@ impl Keeper {
             }
             Exchange::Inventory(inventory) => {
                 self.retention = self.retention.max(inventory.retention);
+                self.compare(&from, &inventory.saved, inventory.digest);
                 self.repair.handle_inventory(from, inventory, now);
             }
             Exchange::Greeting(greeting) => self.pledges.handle_greeting(&from, greeting, now),
             Exchange::Fetch(start) => self.send_saved(from, start),
+            Exchange::Compare(minutes, digest) => self.compare(&from, &minutes, digest),
+        }
+    }
+
+    fn compare(&mut self, with: &NodeName, minutes: &RangeSet<Epoch>, theirs: u64) {
+        let has_all = || lacking(&self.inventory.saved, minutes, Epoch::MIN).next().is_none();
+        if !self.is_writable || !has_all() || self.versions.digest(minutes) == theirs {
+            return;
+        }
+        if let Some(halves) = self.versions.halves(minutes) {
+            for half in halves {
+                let digest = self.versions.digest(&half);
+                self.outbox.push_back((with.clone(), Exchange::Compare(half, digest)));
+            }
+        } else if let Some(only) = minutes.first() {
+            self.send_saved(with.clone(), only.start);
+            self.outbox.push_back((with.clone(), Exchange::Fetch(only.start)));
         }
     }
 
@@ -329,10 +351,26 @@ impl Keeper {
     }
 
     fn save(&mut self, start: Epoch, value: &[u8]) {
-        let plan = self.plans.newest().clone();
-        if self.inventory.saved.contains(&start) || !self.write(|store| store.save(start, value, &plan)) {
+        let Ok(minute) = Minute::decode(start, value) else {
+            return tracing::error!(minute = start, "refused a damaged minute from another replica");
+        };
+        if self.inventory.saved.contains(&start) && self.versions.has(start, minute.merit) {
             return;
         }
+        let (plan, rival) =
+            (self.plans.newest().clone(), self.read(start, Store::read).map(|(_, held)| held));
+        if rival.as_ref().is_some_and(|held| !versions::is_earlier(&minute, held))
+            || !self.write(|store| store.save(start, value, &plan))
+        {
+            return;
+        }
+        if rival.is_some() {
+            tracing::warn!(
+                minute = start,
+                "a lost minute is back, in place of the one that was saved for it"
+            );
+        }
+        self.versions.insert(start, minute.merit);
         self.inventory.saved.insert(span(start));
         self.sums.forget(start);
         tracing::debug!(minute = start, bytes = value.len(), "saved a minute");
@@ -340,7 +378,7 @@ impl Keeper {
             tracing::info!("saving minutes again");
         }
         let own = self.agreements.remove(&start).and_then(|agreement| Some(agreement.candidate()?.merit));
-        self.check_newly_saved(start, value, own);
+        self.check_newly_saved(start, minute, own.max(rival.map(|held| held.merit)));
     }
 
     /// Returns whether the change is synced.

@@ -20,11 +20,13 @@ mod store;
 mod sums;
 #[cfg(test)]
 mod tests;
+mod versions;
 mod view;
 
 pub use handle::{Archive, Inquiry, Late, Outlook, Respond, Surroundings};
 pub use minute::Draft;
 pub use repair::expiry;
+pub use retention::follow as follow_retention;
 pub use sums::WindowCounts;
 pub use view::Health;
 

@@ -7,7 +7,7 @@
 use floodwall_model::Plans;
 use floodwall_wire::minutes::Retention;
 
-pub(crate) fn follow(mut retention: Retention, plans: &Plans) -> Retention {
+pub fn follow(mut retention: Retention, plans: &Plans) -> Retention {
     let mut days_before = 0;
     for plan in plans.iter() {
         let days = plan.policy.retention_days;

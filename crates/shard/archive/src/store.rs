@@ -32,6 +32,7 @@ use crate::index::{self, ByProtocol, add};
 use crate::minute::{Minute, span};
 use crate::peaks::Highest;
 use crate::sealed::{seal, seal_extended, unseal, unseal_extended};
+use crate::versions::Versions;
 
 pub(crate) use self::reading::Suspect;
 
@@ -131,6 +132,7 @@ pub(crate) fn hour_of(epoch: Epoch) -> Epoch {
 #[derive(Default)]
 pub(crate) struct Contents {
     pub(crate) inventory: Inventory,
+    pub(crate) versions: Versions,
     pub(crate) checked_through: u64,
     pub(crate) votes: Vec<(Epoch, Vote)>,
     pub(crate) candidates: Vec<(Epoch, Candidate)>,
@@ -197,7 +199,9 @@ impl Store {
         for entry in transaction.open_table(HEADS)?.iter()? {
             // A minute that is not listed here is fetched again.
             let (start, head) = entry?;
-            if unseal::<Head>(head.value()).is_ok_and(|head| head.start == start.value()) {
+            if let Some(sound) = unseal::<Head>(head.value()).ok().filter(|head| head.start == start.value())
+            {
+                contents.versions.insert(sound.start, sound.merit);
                 contents.inventory.saved.insert(span(start.value()));
                 if !matches!(unseal_extended::<Head, (Routing, u8)>(head.value()), Ok((_, (_, INDEX)))) {
                     contents.unindexed.insert(span(start.value()));
@@ -282,7 +286,7 @@ impl Store {
         })
     }
 
-    /// Stores the agreed bytes of a minute, and indexes them.
+    /// Stores the agreed bytes of a minute, and indexes them. They take the place of any others.
     pub(crate) fn save(&self, start: Epoch, value: &[u8], plan: &Plan) -> Result<(), Error> {
         let minute = Minute::decode(start, value)?;
         let derived = Derived::from(start, &minute, plan)?;
@@ -292,13 +296,13 @@ impl Store {
             transaction.open_table(CANDIDATES)?.remove(start)?;
             let mut hours = transaction.open_table(HOURLY_PEAKS)?;
             let held = hours.get(hour_of(start))?.and_then(|held| Hour::decode(held.value()));
+            // The peaks of a copy that is replaced cannot be taken out of its hour's, which are made again later.
+            let held = held.filter(|hour| !hour.minutes.contains(&start));
             let (Hour { mut minutes, peaks }, mut highest) = (held.unwrap_or_default(), Highest::default());
-            // A minute is saved again when its first copy has proved damaged.
-            if minutes.insert(start) {
-                highest.extend(peaks);
-                highest.add_minute(start, minute, plan);
-                hours.insert(hour_of(start), &*Hour { minutes, peaks: highest.into_peaks() }.encode())?;
-            }
+            minutes.insert(start);
+            highest.extend(peaks);
+            highest.add_minute(start, minute, plan);
+            hours.insert(hour_of(start), &*Hour { minutes, peaks: highest.into_peaks() }.encode())?;
             derived.write(transaction)
         })
     }

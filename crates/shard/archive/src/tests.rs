@@ -265,3 +265,35 @@ fn an_hours_peaks_keep_each_name_of_a_row_in_whatever_order_its_minutes_came() {
         assert_eq!(found, [1, 50]);
     }
 }
+
+#[test]
+fn the_first_version_of_a_minute_takes_the_place_of_one_that_empty_replicas_saved() {
+    let version = |start, made_at, packets| {
+        let (mut minute, most) = (minute(start), Volume { packets, bytes: 0 });
+        let row = "10.0.0.0/8".parse().unwrap();
+        minute.peaks.push(Peak { customer: "acme".into(), row, host: most, subnet: most, prefix: most });
+        (minute.merit.packets, minute.notes.as_mut().unwrap().made_at) = (packets, Time(made_at));
+        minute.into_candidate().value
+    };
+    for (restored, again) in [(0, 5), (1, 5), (0, 50)] {
+        let (folder, time) = (tempfile::tempdir().unwrap(), Time::start_of(9000));
+        for (place, name) in ["a", "b"].into_iter().enumerate() {
+            let mut keeper = keeper(folder.path(), name, time);
+            for start in (3600..4020).step_by(60) {
+                let is_second = place != restored && [3720, 3960].contains(&start);
+                let value = if is_second { version(start, 2, again) } else { version(start, 1, 30) };
+                give(&mut keeper, start, value);
+            }
+        }
+        let mut keepers = ["a", "b"].map(|name| keeper(folder.path(), name, time));
+        run(&mut keepers, 5, time);
+        for keeper in &keepers {
+            for start in [3720, 3960] {
+                let view = keeper.view(time);
+                assert_eq!(view.store.unwrap().read(start).unwrap().0, version(start, 1, 30));
+                assert_eq!(view.inventory.superseded.contains(&start), again > 30);
+            }
+            assert_eq!(peaks(keeper, 3600..7200)[0].host.packets, 30);
+        }
+    }
+}

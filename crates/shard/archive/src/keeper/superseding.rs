@@ -42,9 +42,8 @@ impl Keeper {
         self.saved_early.extend(saved.map(span));
     }
 
-    /// `own` is the merit of this replica's candidate.
-    pub(super) fn check_newly_saved(&mut self, start: Epoch, value: &[u8], own: Option<Merit>) {
-        let Ok(saved) = Minute::decode(start, value) else { return };
+    /// `own` is the merit of what this replica had for it.
+    pub(super) fn check_newly_saved(&mut self, start: Epoch, saved: Minute, own: Option<Merit>) {
         if Some(saved.merit) < own
             || saved.notes.is_some_and(|notes| notes.basis.is_outdated(self.plans.newest()))
         {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use floodwall_model::{Epoch, Instant, Time};
 use floodwall_wire::minutes::{Exchange, Inventory};
 
-use super::Keeper;
+use super::{Keeper, MAX_UNSAVED};
 use crate::Error;
 use crate::minute::span;
 use crate::repair::{lacking, starts};
@@ -48,7 +48,12 @@ impl Keeper {
         }
         // An inventory also says what a replica lacks.
         if self.salvage.is_none() {
-            self.tell_siblings(&Exchange::Inventory(Inventory { retention, ..self.inventory.clone() }));
+            let digest = self.versions.digest(&self.inventory.saved);
+            self.tell_siblings(&Exchange::Inventory(Inventory {
+                retention,
+                digest,
+                ..self.inventory.clone()
+            }));
         }
         // One that cannot vote is as good as absent, and its siblings must vouch for each other.
         if self.is_writable {
@@ -73,6 +78,7 @@ impl Keeper {
         let end = self.floor(time).min(oldest.start + MAX_DELETION);
         if oldest.start < end && self.write(|store| store.delete_before(end)) {
             self.inventory.saved.remove(Epoch::MIN..end);
+            self.versions.forget_before(end);
             self.inventory.superseded.remove(Epoch::MIN..end);
         }
     }
@@ -93,8 +99,10 @@ impl Keeper {
 
     fn salvage(&mut self) {
         let Some(salvage) = &mut self.salvage else { return };
+        // If every replica's file is damaged, the last minutes may have been saved again meanwhile.
+        let recent = salvage.began_at.epoch() - 60 * MAX_UNSAVED as Epoch;
         let pages = (0..MAX_SALVAGED_PAGES)
-            .map(|_| salvage.read_page(|start| !self.inventory.saved.contains(&start)));
+            .map(|_| salvage.read_page(|start| start >= recent || !self.inventory.saved.contains(&start)));
         let finds: Vec<_> = pages.filter(|finds| !finds.is_empty()).take(MAX_SALVAGED).flatten().collect();
         for find in finds {
             match find {
