@@ -74,6 +74,11 @@ pub enum DiskError {
 }
 
 impl DiskError {
+    /// There is no such file to [peek](Disk::peek) at.
+    pub fn is_absence(&self) -> bool {
+        matches!(self, Self::Database { source: redb::Error::Io(error), .. } if error.kind() == std::io::ErrorKind::NotFound)
+    }
+
     /// The file itself is bad, as a copy taken from a running node can be. Trying again cannot help.
     pub fn is_damage(&self) -> bool {
         use std::io::ErrorKind::{InvalidData, UnexpectedEof};

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::peers::Attacks;
 use crate::recorder::{BATCH, Tell};
-use crate::{Atlas, inquiries, store, upkeep};
+use crate::{Atlas, inquiries, newer, store, upkeep};
 
 pub(crate) const LISTEN_EVERY: Duration = Duration::from_millis(100);
 const SAVE_EVERY: Duration = Duration::from_millis(800);
@@ -33,13 +33,12 @@ pub fn keep(controller: Handle, tell: Tell, atlas: Atlas) -> (Arc<Attacks>, impl
     (attacks.clone(), async move {
         attacks.open(&*attacks.database.lock().await).await;
         attacks.on_disk(store::unfinished).await;
-        tokio::join!(
-            answer(&attacks, peers),
-            listen(&attacks),
-            save(&attacks),
-            upkeep::run(&attacks),
-            inquiries::run(&attacks.controller, atlas)
-        );
+        // The others copy old records only once, so they get no answer until it has them all.
+        let share = async {
+            newer::take_over(&attacks).await;
+            tokio::join!(answer(&attacks, peers), upkeep::run(&attacks))
+        };
+        tokio::join!(share, listen(&attacks), save(&attacks), inquiries::run(&attacks.controller, atlas));
     })
 }
 

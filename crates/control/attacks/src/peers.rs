@@ -11,6 +11,7 @@ use floodwall_model::{Epoch, NodeName, Role, RuleId, Time, Volume};
 use floodwall_node::{Disk, Frame, Monitor, Net, Pages, ReopeningDatabase};
 use floodwall_rules::Rule;
 use floodwall_wire::Message;
+use floodwall_wire::minutes::Retention;
 use futures_util::future::join_all;
 use ipnet::IpNet;
 use prometheus_client::metrics::gauge::Gauge;
@@ -23,7 +24,7 @@ use crate::curve::Steps;
 use crate::record::Record;
 use crate::recorder::{Recorder, Sources, Tell};
 use crate::totals::Sums;
-use crate::{Present, Search, salvage, store, watch};
+use crate::{Present, Search, retention, salvage, store, watch};
 
 /// How long a controller gets to answer.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -50,6 +51,8 @@ enum Exchange {
     Answer(u64, Option<Vec<Record>>),
     AskWatched(u64),
     Watched(u64, Option<RangeSet<Epoch>>),
+    AskRetention(u64),
+    Retention(u64, Option<Retention>),
 }
 
 /// What the controllers know together.
@@ -73,6 +76,7 @@ pub struct Attacks {
     pub(crate) database: tokio::sync::Mutex<ReopeningDatabase>,
     calls: Calls<Option<Vec<Record>>>,
     watch_calls: Calls<Option<RangeSet<Epoch>>>,
+    retention_calls: Calls<Option<Retention>>,
     pub(crate) has_caught_up: AtomicBool,
     /// Records have been lost to damage since the copying last began.
     pub(crate) has_lost: AtomicBool,
@@ -92,6 +96,7 @@ impl Attacks {
             database: ReopeningDatabase::new(peers.disk.clone(), store::NAME, store::FORMAT).into(),
             calls: Calls::new(rand::random()),
             watch_calls: Calls::new(rand::random()),
+            retention_calls: Calls::new(rand::random()),
             has_caught_up: false.into(),
             has_lost: false.into(),
             copied_before: Mutex::default(),
@@ -243,6 +248,14 @@ impl Attacks {
                     attacks.send(&peer, &Exchange::Watched(id, attacks.own_watch().await))
                 });
             }
+            Ok(Exchange::Retention(id, theirs)) => self.retention_calls.handle_answer(&peer, id, theirs),
+            Ok(Exchange::AskRetention(id)) => {
+                let attacks = self.clone();
+                tokio::spawn(async move {
+                    let own = tokio::time::timeout(PATIENCE, attacks.on_disk(retention::read)).await;
+                    attacks.send(&peer, &Exchange::Retention(id, own.ok().flatten()))
+                });
+            }
             Err(error) => tracing::warn!(%peer, %error, "unreadable message about attacks"),
         }
     }
@@ -260,6 +273,24 @@ impl Attacks {
         let unheard = names.iter().zip(&answers).filter(|(_, answer)| answer.is_none());
         let unheard = unheard.map(|(name, _)| name.clone()).collect();
         Merged { value: answers.into_iter().flatten().flatten().collect(), unheard }
+    }
+
+    /// The greatest that a controller in reach has noted.
+    pub(crate) async fn retention(&self) -> Retention {
+        let ask = async |name: NodeName| {
+            if name == *self.controller.name() {
+                return self.on_disk(retention::read).await;
+            }
+            self.retention_calls
+                .call(&name, PATIENCE, |id| self.send(&name, &Exchange::AskRetention(id)))
+                .await?
+        };
+        join_all(self.controllers().into_iter().map(ask))
+            .await
+            .into_iter()
+            .flatten()
+            .max()
+            .unwrap_or_default()
     }
 
     async fn own_watch(&self) -> Option<RangeSet<Epoch>> {

@@ -17,6 +17,8 @@ use crate::totals::Totals;
 const LEAD_SECONDS: i64 = 2;
 /// An attack's last seconds may never be read, and the newest seconds of one that goes on have yet to be.
 const UNREAD_SECONDS: i64 = 6;
+/// However soon an attack ends, its rule may be installed and described for this long after it began.
+pub(crate) const ONSET_MS: i64 = 10_000;
 const UNDATED: Time = Time(0);
 
 /// The part of a record that searches read.
@@ -29,7 +31,7 @@ pub struct Head {
     pub ended_at: Option<Time>,
     /// Earlier seconds are another owner's or another attack's.
     pub(crate) counts_from: Epoch,
-    /// When the recorder last added to it.
+    /// When the recorder last added to it or, once it has ended, when its story was told.
     pub(crate) updated_at: Time,
     pub totals: Totals,
     /// The ledger lost it, so it ended where its record broke off.
@@ -138,13 +140,26 @@ impl Head {
         self.ending() > other.ending() && reaches_to > self.ended_at.map(Time::epoch)
     }
 
-    fn is_newer_than(&self, other: &Self) -> bool {
-        (self.ending(), self.updated_at) >= (other.ending(), other.updated_at)
+    /// Whose story stands. That is the newest until the attack has ended, and then the first. Its rule may go on for another
+    /// owner, and a controller that restarts or was away can only tell it as it is by then.
+    fn prevails_over(&self, other: &Self) -> bool {
+        let rank = |it: &Self| {
+            let (is_past, at) = (it.is_told_afterwards(), it.updated_at.0);
+            (it.ending(), !it.is_part(), !is_past, if is_past { -at } else { at })
+        };
+        rank(self) >= rank(other)
+    }
+
+    fn is_told_afterwards(&self) -> bool {
+        self.ended_at.is_some() && self.updated_at.ms_since(self.began_at) > ONSET_MS
     }
 
     pub(crate) fn merge(&mut self, mut other: Self) {
-        if other.is_newer_than(self) {
+        if other.prevails_over(self) {
             std::mem::swap(self, &mut other);
+        }
+        if other.ended_at == self.ended_at && other.is_told_afterwards() {
+            (other.gist.flooded, other.gist.installed_at) = (self.gist.flooded, None);
         }
         self.totals.merge(other.totals);
         self.gist.merge(other.gist);
@@ -223,7 +238,7 @@ impl Record {
     }
 
     pub(crate) fn merge(mut self, mut other: Self) -> Self {
-        if other.head.is_newer_than(&self.head) {
+        if other.head.prevails_over(&self.head) {
             std::mem::swap(&mut self, &mut other);
         }
         self.head.merge(other.head);

@@ -17,7 +17,7 @@ use rangemap::RangeSet;
 
 use crate::curve::{Curve, CurveSecond};
 use crate::reading::{TargetLimits, proof};
-use crate::record::{AtEdge, Details, Head, Record};
+use crate::record::{AtEdge, Details, Head, ONSET_MS, Record};
 use crate::totals::Totals;
 
 /// The most changes or targets that one call takes on, so that it holds no lock for long.
@@ -69,6 +69,14 @@ struct Open {
 impl Open {
     fn has_ended_with_rule(&self) -> bool {
         self.rule.ending.as_ref().is_some_and(|it| Some(it.at) == self.attack.ended_at)
+    }
+
+    /// Takes a later state of its rule, less a description of traffic that came after its own.
+    fn follow(&mut self, rule: &Arc<Rule>) {
+        let is_later = rule.description.as_ref().is_some_and(|it| it.at.epoch() >= self.attack.seconds().end);
+        let description = self.rule.description.clone();
+        self.rule = if is_later { Rule { description, ..Rule::clone(rule) }.into() } else { rule.clone() };
+        self.details_saved_at = None;
     }
 
     fn unsaved_before(&self, end: Epoch) -> impl Iterator<Item = Epoch> {
@@ -227,8 +235,8 @@ impl Recorder {
     fn handle_attack(&mut self, attack: &Arc<Attack>, rule: Option<&Arc<Rule>>, now: Epoch) {
         let mut on_target = self.open.get_mut(&attack.target).into_iter().flatten();
         if let Some(open) = on_target.find(|open| open.attack.id == attack.id) {
-            (open.attack, open.rule) = (attack.clone(), rule.unwrap_or(&open.rule).clone());
-            open.details_saved_at = None;
+            (open.attack, open.details_saved_at) = (attack.clone(), None);
+            rule.into_iter().for_each(|rule| open.follow(rule));
         } else if let Some(rule) = rule {
             // Without its rule it is long over, and the other controllers have its record.
             let own = attack.seconds();
@@ -250,8 +258,12 @@ impl Recorder {
     pub(crate) fn refresh(&mut self, ledger: &Ledger) {
         let batch = self.batch();
         for open in self.open.range_mut(after(self.saved_through)).take(batch).flat_map(|(_, all)| all) {
-            if let Some(rule) = in_force(ledger, &open.attack).filter(|it| !Arc::ptr_eq(it, &open.rule)) {
-                (open.rule, open.details_saved_at) = (rule.clone(), None);
+            let is_told =
+                open.attack.ended_at.is_some() && self.current_at.ms_since(open.attack.began_at) > ONSET_MS;
+            if let Some(rule) =
+                in_force(ledger, &open.attack).filter(|it| !is_told && !Arc::ptr_eq(it, &open.rule))
+            {
+                open.follow(rule);
             }
         }
     }

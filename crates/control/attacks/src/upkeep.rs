@@ -15,7 +15,7 @@ use crate::curve::Steps;
 use crate::driver::{LISTEN_EVERY, follow_ledger};
 use crate::peers::{Attacks, Part, Question};
 use crate::record::{Head, Record};
-use crate::{Search, store, watch};
+use crate::{Search, retention, store, watch};
 
 const ROUND: Duration = Duration::from_secs(30);
 /// The records of the rules that it removed should not wait for a whole round.
@@ -32,7 +32,7 @@ const SECONDS_ASKED: i64 = 4 * Steps::MOST;
 const DETAILS_SECONDS: i64 = 300;
 
 pub(crate) async fn run(attacks: &Attacks) {
-    let mut noted_at = None;
+    let (mut noted_at, mut asked_days) = (None, None);
     loop {
         attacks.has_caught_up.store(false, Ordering::Relaxed);
         attacks.copied_before().clear();
@@ -40,7 +40,8 @@ pub(crate) async fn run(attacks: &Attacks) {
         attacks.has_caught_up.store(true, Ordering::Relaxed);
         let mut next_round = Instant::now();
         while attacks.has_caught_up() {
-            if Instant::now() >= next_round {
+            let days = attacks.controller.plans().map(|plans| plans.newest().policy.retention_days);
+            if std::mem::replace(&mut asked_days, days) != days || Instant::now() >= next_round {
                 if attacks.controller.has_true_time() && attacks.full.get() == 0 {
                     watch::note(attacks, &mut noted_at).await;
                 }
@@ -111,7 +112,7 @@ async fn catch_up(attacks: &Attacks) -> BTreeMap<NodeName, Time> {
 
 async fn tidy(attacks: &Attacks, copied_to: &mut BTreeMap<NodeName, Time>) -> Option<()> {
     let plans = attacks.controller.plans().filter(|_| attacks.controller.has_true_time())?;
-    let (now, retention_days) = (attacks.controller.now(), plans.newest().policy.retention_days);
+    let (retention_days, now) = (retention::follow(attacks, &plans).await, attacks.controller.now());
     let mut has_heard_all = true;
     for peer in peers(attacks) {
         let since = copied_to.get(&peer).map(|time| now.min(*time).plus_ms(-OVERLAP_MS));
@@ -124,6 +125,7 @@ async fn tidy(attacks: &Attacks, copied_to: &mut BTreeMap<NodeName, Time>) -> Op
     if has_heard_all {
         end_abandoned(attacks, now).await;
     }
+    let retention_days = retention_days?;
     let expire = move |database: &_| {
         let oldest = store::age_to(database, now, retention_days)?;
         store::expire(database, oldest.unwrap_or(Time(0)))
@@ -160,7 +162,7 @@ pub(crate) fn has_room(held_bytes: u64, free_bytes: u64) -> bool {
 }
 
 /// The attacks that have ended since then or go on, or else all.
-fn ended_since(from: Option<Time>) -> Search {
+pub(crate) fn ended_since(from: Option<Time>) -> Search {
     Search { from, limit: PAGE, ..Search::default() }
 }
 
@@ -191,7 +193,7 @@ async fn copy(attacks: &Attacks, peer: &NodeName, search: &mut Search, with_last
 }
 
 /// The pieces of some attacks' curves, in as few questions as keep the answers small.
-fn batches(heads: &[Head]) -> Vec<Vec<Part>> {
+pub(crate) fn batches(heads: &[Head]) -> Vec<Vec<Part>> {
     let (mut batches, mut room) = (Vec::<Vec<_>>::new(), 0);
     for (head, steps) in heads.iter().flat_map(|head| pieces(head).map(move |steps| (head, steps))) {
         let seconds = steps.epochs.end - steps.epochs.start + DETAILS_SECONDS;

@@ -77,7 +77,7 @@ pub(crate) fn read(database: &Database) -> Result<RangeSet<Epoch>, Error> {
     Ok(stretches.filter(|it| !it.as_ref().is_ok_and(Range::is_empty)).collect::<Result<_, _>>()?)
 }
 
-fn add(database: &Database, mut watched: RangeSet<Epoch>) -> Result<(), Error> {
+pub(crate) fn add(database: &Database, mut watched: RangeSet<Epoch>) -> Result<(), Error> {
     watched.extend(read(database)?);
     let transaction = database.begin_write()?;
     transaction.delete_table(WATCHED)?;

@@ -46,6 +46,8 @@ fn step_for(name: &str, stamp: u32) -> Option<Step> {
         ("rules", 1) => |it| to_v060::enforcer::convert(it).and_then(|()| enforcer::convert(it)),
         ("rules", 2) => enforcer::convert,
         ("attacks", 1) => attacks::convert,
+        // It has gained a table of its retention, which is made when that is first noted.
+        ("attacks", 2) => |_| Ok(()),
         ("collector", 1) => collector::convert,
         // A saved minute never changes, and a month of them would take long to write again.
         (ARCHIVE, 1) => |_| Ok(()),

@@ -38,7 +38,10 @@ pub(crate) fn run(Args { dir, from }: Args) -> Result<()> {
         output::line(format!("Copy the folders in {} to their hosts again.", bundles.display()))?;
     }
     output::line(match from {
-        Some(name) => format!("Put the backup of {name} in place of its data folder. The cluster goes on from that."),
+        Some(name) => format!(
+            "Move {name}'s data folder aside, and put its backup in its place. The cluster goes on from that.\n\
+             If the old folder has an attacks.redb, move that into the new one as attacks-newer.redb."
+        ),
         None => "The cluster goes on from the newest data that any controller has, or from its files if none has any.".into(),
     })?;
     for hook in config.file.hooks.iter().filter(|hook| hook.bans()) {

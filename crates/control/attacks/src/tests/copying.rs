@@ -21,7 +21,7 @@ pub(super) struct Cluster {
     running: BTreeMap<&'static str, (Arc<Attacks>, JoinSet<()>)>,
 }
 
-fn plan() -> Plan {
+pub(super) fn plan() -> Plan {
     let members = NAMES.map(|name| member(name, Role::Controller, None)).into();
     Plan { version: 0, from: 0, customers: Vec::new().into(), shards: 1, members, policy: Policy::default() }
 }
@@ -96,6 +96,18 @@ impl Cluster {
             self.world.crash(name);
             self.world.restore_disk(name, image);
         }
+        for name in NAMES {
+            self.start(name).await;
+        }
+        self.wait_ready().await;
+    }
+
+    /// The same by `floodwall restore`, and the other controllers keep their disks.
+    pub(super) async fn restore_first(&mut self, backup: DiskImage) {
+        self.running.clear();
+        NAMES.into_iter().for_each(|name| self.world.crash(name));
+        self.world.restore_disk(NAMES[0], backup);
+        self.world.declare_restore(Some(NAMES[0]));
         for name in NAMES {
             self.start(name).await;
         }

@@ -388,3 +388,29 @@ fn every_alert_is_recorded_and_then_forgotten_though_more_end_at_once_than_the_h
     (0..2).for_each(|round| controller.save(START + 300 + round));
     assert!(controller.recorder.is_idle());
 }
+
+#[test]
+fn a_record_that_a_change_of_hands_has_ended_keeps_its_story_while_its_rule_goes_on() {
+    use floodwall_rules::{Command, Description};
+    let describe = |controller: &mut Controller, epoch, size| {
+        let at = Time::start_of(epoch);
+        let description = Description { at, total: packets(size), ..Description::default() };
+        controller.apply(&Command::Describe(vec![(target(), "r1".into(), description)]), at);
+    };
+    let story = |controller: &Controller| controller.get(1).details.unwrap().story;
+    let mut controller = Controller::under_attack();
+    describe(&mut controller, START, 5000);
+    controller.hear(START..START + 20);
+    controller.replan(START + 30, "Bolt", 1000);
+    controller.apply(&Command::HandOver, Time::start_of(START + 30));
+    controller.hear(START + 30..START + 35);
+    let told = story(&controller);
+    assert!(told.starts_with("Some") && told.contains("described"));
+
+    describe(&mut controller, START + 35, 15_000);
+    controller.hear(START + 35..START + 50);
+    assert_eq!(story(&controller), told);
+    controller.restart(START + 50);
+    controller.hear(START + 50..START + 55);
+    assert_eq!(story(&controller), told, "after a restart");
+}

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use floodwall_controller::{Actor, Base, Deed, Files, Route};
 use tokio::time::sleep;
 
-use super::copying::{Cluster, NAMES};
+use super::copying::{Cluster, NAMES, plan};
 use super::*;
 
 /// The same id as in [`throughout`], for a smaller flood an hour later.
@@ -95,4 +96,56 @@ async fn only_the_time_since_the_backup_is_unwatched_whichever_disks_are_replace
     }
     cluster.restore(Default::default()).await;
     assert_eq!(unwatched_slices(&cluster, NAMES[0], 5).await[..3], [0, 1, 2], "with no backup");
+}
+
+async fn keep_for(cluster: &Cluster, days: u32) {
+    let (mut plan, by) = (plan(), Actor { name: "ana".into(), digest: None });
+    plan.policy.retention_days = days;
+    let files = Files { plan, base: Base::Any, texts: None };
+    let controller = &cluster.attacks(NAMES[0]).controller;
+    controller.reload(Deed::new(&by, "reload", ""), files, Route::Forced).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_operator_shortens_the_retention_and_not_a_restored_plan() {
+    let mut cluster = Cluster::holding(0).await;
+    keep_for(&cluster, 1).await;
+    let backup = cluster.back_up();
+    keep_for(&cluster, 400).await;
+    let now = cluster.attacks(NAMES[0]).controller.now();
+    let (mut record, long_ago) =
+        (Record { curve: Default::default(), ..throughout().get(1) }, now.plus_ms(-100_000_000));
+    (record.head.began_at, record.head.ended_at) = (long_ago, Some(long_ago));
+    for name in NAMES {
+        let live_a_day = move |database: &_| {
+            (0..1450).try_for_each(|ago| store::age_to(database, now.plus_ms(-60_000 * ago), 400).map(drop))
+        };
+        cluster.attacks(name).save(vec![record.clone()]).await.unwrap();
+        cluster.attacks(name).on_disk(live_a_day).await.unwrap();
+    }
+    cluster.restore_first(backup).await;
+    sleep(Duration::from_secs(40)).await;
+    for name in NAMES {
+        assert_eq!(cluster.records(name).await.len(), 1, "{name}");
+    }
+    keep_for(&cluster, 2).await;
+    keep_for(&cluster, 1).await;
+    assert_eq!(cluster.records(NAMES[1]).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_only_copy_of_newer_records_is_merged_with_the_backups() {
+    let mut cluster = Cluster::holding(1).await;
+    let mut backup = cluster.back_up();
+    cluster.restore(Default::default()).await;
+    cluster.attacks(NAMES[0]).save(vec![throughout().get(1)]).await.unwrap();
+    let (newer, replaced) = (cluster.records(NAMES[0]).await, cluster.back_up());
+    backup.insert(crate::newer::NAME, &replaced.files().find(|(name, _)| *name == store::NAME).unwrap().1);
+    cluster.restore(backup).await;
+    sleep(Duration::from_secs(40)).await;
+    for name in NAMES {
+        let records = cluster.records(name).await;
+        assert!(records.len() == 2 && records.contains(&newer[0]), "{name}");
+    }
 }

@@ -18,7 +18,10 @@ use crate::{Record, Search, Steps, Tell, store};
 
 /// Not on a minute's boundary, so that the curves span two.
 pub(super) const START: Epoch = 1_800_000_050;
-pub(super) const TELL: Tell = |_, attack| format!("{:?}", attack.ended_at);
+pub(super) const TELL: Tell = |rule, attack| {
+    let described = rule.description.iter().map(|it| format!(", described at {:?}", it.at));
+    format!("{:?}{}", attack.ended_at, String::from_iter(described))
+};
 const LIMIT: Limit = Limit { pps: 1000, bps: u64::MAX };
 
 pub(super) fn target() -> IpNet {
@@ -241,6 +244,7 @@ impl Controller {
         let sources = Sources { account: &self.account, plans: &self.plans, now };
         if self.is_current {
             self.recorder.handle_current(now);
+            self.recorder.refresh(&self.ledger);
             while !self.recorder.poll_records(sources, &mut records) {}
         } else {
             while !self.recorder.rescue(sources) {}
