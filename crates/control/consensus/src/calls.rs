@@ -48,6 +48,10 @@ impl<T> Calls<T> {
         }
     }
 
+    pub(crate) fn awaits(&self, id: u64) -> bool {
+        self.lock().calls.contains_key(&id)
+    }
+
     /// Fails the calls to a node whose connection has ended.
     pub fn handle_down(&self, node: &str) {
         self.lock().calls.retain(|_, (to, _)| **to != *node);

@@ -75,7 +75,13 @@ pub(crate) async fn run<M: Machine>(
     let serve = stream::poll_fn(|context| requests.poll_recv(context)).for_each_concurrent(
         SERVED_AT_ONCE,
         |(from, id, request)| async move {
-            if let Ok(response) = timeout(SERVE_TIMEOUT, member.serve(from.clone(), request)).await {
+            let serve = async {
+                match request {
+                    Request::Propose(command) => member.commit_in_turn(command, Some((&from, id))).await,
+                    request => member.serve(from.clone(), request).await,
+                }
+            };
+            if let Ok(response) = timeout(SERVE_TIMEOUT, serve).await {
                 member.0.link.send(&from, &Packet::Response(id, response));
             }
         },
@@ -361,10 +367,8 @@ impl<M: Machine> Consensus<M> {
                 Some(Response::Able(matches!(seat.raft.handle_transfer_leader(request).await, Ok(Ok(())))))
             }
             (Request::Confirm, Some(seat)) => Some(self.confirm(&seat).await),
-            (Request::Propose(command), Some(_)) => {
-                let Some(leadership) = self.0.standing.borrow().leadership else { return Response::Refused };
-                Some(self.commit(leadership, command).await)
-            }
+            (Request::Propose(command), Some(_)) => Some(self.commit_in_turn(command, None).await),
+            (Request::Awaits(id), Some(_)) => Some(Response::Able(self.0.link.controllers.awaits(id))),
         };
         response.unwrap_or(Response::Refused)
     }

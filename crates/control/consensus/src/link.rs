@@ -46,6 +46,8 @@ pub(crate) enum Request {
     CanSucceed,
     /// From the leader: this member is to campaign at once.
     HandOver(TransferLeaderRequest<Types>),
+    /// From the leader: say whether you still wait for its answer to your call with this id.
+    Awaits(u64),
 }
 
 #[derive(Serialize, Deserialize)]

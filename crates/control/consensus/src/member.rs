@@ -4,19 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use bytes::Bytes;
 use floodwall_model::{Lineage, NodeName, Role};
 use floodwall_node::{Disk, DiskError, Env, Event};
 use floodwall_wire::Message;
 use floodwall_wire::consensus::{Mark, Note, Position};
-use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
-use openraft::raft::WriteOption;
 use openraft::raft::linearizable_read::LinearizerOption;
 use rand::Rng;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::descent::Backup;
@@ -25,7 +22,7 @@ use crate::link::{Link, Packet, Request, Response};
 use crate::outlook::Outlook;
 use crate::rejoin::{Account, AdmissionSource};
 use crate::store::{Store, command_bytes};
-use crate::types::{Encoded, LEADER_SILENCE, LeaderId, Runtime, encode};
+use crate::types::{LEADER_SILENCE, LeaderId, Runtime, encode};
 use crate::{Calls, Charter, Machine, Trouble};
 
 /// How long a read or a proposal waits for a leader: by then a lost connection has been noticed.
@@ -34,7 +31,7 @@ const PATIENCE: Duration = Duration::from_millis(2500);
 /// distant sites takes over 2.5 s, and a split vote adds one more.
 const ELECTION_PATIENCE: Duration = Duration::from_millis(2500);
 /// A leader confirms its majority within two round trips, since a heartbeat may be on its way. A follower's question adds one.
-const CONFIRM_TIMEOUT: Duration = Duration::from_millis(1600);
+pub(crate) const CONFIRM_TIMEOUT: Duration = Duration::from_millis(1600);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(25);
 /// Requests from other controllers that wait to be served. Further ones time out.
@@ -93,6 +90,8 @@ pub(crate) struct Shared<M: Machine> {
     pub(crate) once_had: watch::Sender<Option<Position>>,
     /// Why it will not be admitted until an operator acts.
     pub(crate) obstacle: watch::Sender<Option<Trouble>>,
+    /// See [`crate::turns`].
+    pub(crate) turns: Mutex<()>,
     requests: mpsc::Sender<(NodeName, u64, Request)>,
 }
 
@@ -133,6 +132,7 @@ impl<M: Machine> Consensus<M> {
             restored_from: env.restored_from.clone(),
             once_had: watch::Sender::default(),
             obstacle: watch::Sender::default(),
+            turns: Mutex::default(),
             requests,
         }));
         let run = Runtime::scope(env.rng.random(), driver::run(member.clone(), writer, waiting));
@@ -246,7 +246,8 @@ impl<M: Machine> Consensus<M> {
         Ok(())
     }
 
-    /// Commits a command through whichever member leads. It takes effect at most once.
+    /// Commits a command through whichever member leads. It takes effect at most once, and never after one that was
+    /// proposed once this call had ended.
     ///
     /// The command is made only when a leader has just been confirmed. A cut-off leader would otherwise
     /// log it, and commit it when the others return, long after its caller was told that it had failed.
@@ -263,7 +264,9 @@ impl<M: Machine> Consensus<M> {
         command: impl FnOnce() -> M::Command,
     ) -> Result<M::Outcome, Unavailable> {
         match timeout(CONFIRM_TIMEOUT, self.serve_here(Request::Confirm)).await {
-            Ok(Response::Confirmed { .. }) => outcome::<M>(self.commit(leadership, encode(&command())).await),
+            Ok(Response::Confirmed { .. }) => {
+                outcome::<M>(self.commit(leadership, encode(&command()), ()).await)
+            }
             _ => Err(Unavailable::NoLeader),
         }
     }
@@ -283,18 +286,6 @@ impl<M: Machine> Consensus<M> {
     /// Boxed, so that openraft's deeply nested futures stay out of every caller's type.
     fn serve_here(&self, request: Request) -> BoxFuture<'_, Response> {
         Box::pin(self.serve(self.0.me.clone(), request))
-    }
-
-    pub(crate) async fn commit(&self, leadership: Leadership, command: Bytes) -> Response {
-        let Some(seat) = self.seat() else { return Response::Refused };
-        let only_as = WriteOption::expect_leader(leadership.0);
-        let Ok(mut results) = seat.raft.client_write_many([Encoded::Own(command)], only_as).await else {
-            return Response::Interrupted;
-        };
-        match results.next().await {
-            Some(Ok(Ok(written))) => written.response.map_or(Response::Interrupted, Response::Committed),
-            _ => Response::Interrupted,
-        }
     }
 
     pub(crate) async fn confirm(&self, seat: &Seat<M>) -> Response {

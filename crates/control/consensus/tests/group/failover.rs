@@ -329,3 +329,24 @@ async fn a_leader_hands_over_within_a_second_and_only_to_a_majority_that_can_do_
     sleep(Duration::from_secs(3)).await;
     assert_eq!(cluster.leader().await, leader);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_command_that_was_given_up_on_its_way_to_the_leader_never_follows_a_later_one() {
+    let cluster = Cluster::running(3).await;
+    cluster.world.set_conditions(Conditions { loss: 0.0, ..BETWEEN_SITES });
+    let [leader, follower, _] = cluster.roles().await;
+    let (sent, is_sent) = tokio::sync::oneshot::channel();
+    let slowly = || {
+        cluster.world.set_conditions(Conditions { delay: Duration::from_millis(400), ..BETWEEN_SITES });
+        sent.send(()).unwrap();
+        1
+    };
+    tokio::select! {
+        _ = cluster.members[follower].propose(slowly) => panic!("it has yet to arrive"),
+        _ = is_sent => {}
+    }
+    cluster.world.set_conditions(Conditions { loss: 0.0, ..BETWEEN_SITES });
+    cluster.push(leader, 2).await.unwrap();
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(cluster.read_soon(leader).await, [2]);
+}
