@@ -16,6 +16,8 @@ pub struct Actor {
     pub name: String,
     /// A named token's digest. `None` for the tokens in the cluster's folder.
     pub digest: Option<String>,
+    /// The same in each try at one change, if the client gave it one.
+    pub key: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +87,10 @@ pub enum Denial {
     TooManyChanges,
     #[error("another drain has just begun; try again")]
     OtherDrain,
+    #[error(
+        "an earlier try at this request made the token, which cannot be shown again; revoke it and add another"
+    )]
+    TokenMade,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -105,7 +105,10 @@ mod tests {
     use crate::state::State;
 
     fn deed(name: &str, comment: String) -> Deed {
-        Deed { comment, ..Deed::new(&Actor { name: name.into(), digest: None }, "block", "10.0.0.1/32") }
+        Deed {
+            comment,
+            ..Deed::new(&Actor { name: name.into(), digest: None, key: None }, "block", "10.0.0.1/32")
+        }
     }
 
     #[test]

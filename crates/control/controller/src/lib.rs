@@ -23,6 +23,7 @@ mod peers;
 mod plans;
 mod publisher;
 mod relay;
+mod repeats;
 mod restore;
 mod shards;
 mod startup;

@@ -13,6 +13,7 @@ use crate::access::{Access, Actor, Deed, Denial, FolderTokens, Token};
 use crate::drains::{Drain, Drains};
 use crate::files::Draft;
 use crate::plans::{Found, Registry, Rejection, Reloaded};
+use crate::repeats::Repeats;
 
 /// One entry of the log.
 #[derive(Debug, Serialize, Deserialize)]
@@ -68,6 +69,7 @@ pub(crate) struct State {
     /// When a restore began it.
     pub(crate) restored_at: Option<Time>,
     pub(crate) drains: Drains,
+    repeats: Repeats,
 }
 
 impl Machine for State {
@@ -80,9 +82,7 @@ impl Machine for State {
         let mut outcome = Outcome::Nothing;
         match change {
             Change::Rules(commands) => outcome = self.command(&commands, at),
-            Change::Asked(deed, request) => {
-                outcome = self.answer(deed, request, at).unwrap_or_else(Outcome::Denied);
-            }
+            Change::Asked(deed, request) => outcome = self.answer_once(deed, request, at),
             Change::Started(controller, found) => {
                 let found = match found {
                     Found::Draft(draft) if self.check_budget(&draft, at).is_err() => Found::Unusable,
@@ -152,7 +152,7 @@ impl State {
         if std::mem::replace(&mut self.lineage, lineage) == lineage {
             return;
         }
-        let by = Actor { name: "the controllers".into(), digest: None };
+        let by = Actor { name: "the controllers".into(), digest: None, key: None };
         let subject = match self.registry.version() {
             0 => format!("lineage {lineage}, with no backup"),
             version => format!("lineage {lineage}, from a backup of plan {version}"),
@@ -196,6 +196,23 @@ impl State {
         if own > plan.policy.budget as usize { Err(Rejection::BudgetTooLow(own)) } else { Ok(()) }
     }
 
+    /// A refusal is kept too, or a try that arrives after it could still make the change.
+    fn answer_once(&mut self, deed: Deed, request: Request, at: Time) -> Outcome {
+        let key = deed.by.key;
+        match key.and_then(|key| self.repeats.outcome(key)) {
+            // Each try draws its own token.
+            Some(Outcome::Nothing) if matches!(request, Request::AddToken(_)) => {
+                Outcome::Denied(Denial::TokenMade)
+            }
+            Some(outcome) => outcome,
+            None => {
+                let outcome = self.answer(deed, request, at).unwrap_or_else(Outcome::Denied);
+                key.into_iter().for_each(|key| self.repeats.note(key, &outcome, at));
+                outcome
+            }
+        }
+    }
+
     fn answer(&mut self, mut deed: Deed, request: Request, at: Time) -> Result<Outcome, Denial> {
         self.access.admit(&deed.by)?;
         let (outcome, result) = match request {
@@ -234,7 +251,7 @@ impl State {
 }
 
 fn files_of(controller: &str) -> Actor {
-    Actor { name: format!("{controller} (files)"), digest: None }
+    Actor { name: format!("{controller} (files)"), digest: None, key: None }
 }
 
 /// A reload's outcome, and the plan that came of it, if one did.

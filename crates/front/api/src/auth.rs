@@ -112,7 +112,7 @@ pub(crate) async fn authorize(
             needed.name()
         )));
     }
-    request.extensions_mut().insert(Actor { name: caller.name.clone(), digest: digest.clone() });
+    request.extensions_mut().insert(Actor { name: caller.name.clone(), digest: digest.clone(), key: None });
     request.extensions_mut().insert(caller);
     request.extensions_mut().insert(privilege);
     let response = next.run(request).await;

@@ -49,7 +49,8 @@ impl From<floodwall_controller::Error> for Error {
         match error {
             Unavailable(_) => Self::Unavailable(error.to_string()),
             Refused(Refusal::NoSuchRule(_) | Refusal::NotSuppressed(_)) => Self::NotFound(error.to_string()),
-            Rejected(Rejection::Stale(_)) | Denied(Denial::NameTaken(_) | Denial::OtherDrain) => {
+            Rejected(Rejection::Stale(_))
+            | Denied(Denial::NameTaken(_) | Denial::OtherDrain | Denial::TokenMade) => {
                 Self::Conflict(error.to_string())
             }
             Denied(Denial::NoSuchToken(_)) => Self::NotFound(error.to_string()),

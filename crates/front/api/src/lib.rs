@@ -11,6 +11,7 @@ mod error;
 mod memory;
 mod metrics;
 mod offload;
+mod once;
 mod parameters;
 mod proxy;
 pub mod report;
@@ -33,6 +34,7 @@ use utoipa::{OpenApi, PartialSchema};
 use utoipa_axum::router::OpenApiRouter;
 
 pub use self::error::{Error, Failure};
+pub use self::once::IDEMPOTENCY_KEY;
 use self::traffic::Traffic;
 
 /// What the handlers share.
@@ -81,6 +83,7 @@ impl Api {
         let document = Arc::new(serde_json::json!(document));
         // A request meets these layers from the last to the first.
         routes
+            .route_layer(middleware::from_fn(once::identify))
             .route_layer(middleware::from_fn_with_state(memory::Budgets::default(), memory::bound))
             .route_layer(middleware::from_fn_with_state(document.clone(), parameters::refuse_unknown))
             .route_layer(middleware::from_fn_with_state(self.clone(), confine::confine))

@@ -29,9 +29,28 @@ export class Refusal extends Error {
   }
 }
 
+/** The key of the change that a dialog is sending. @type {string | undefined} */
+let changeKey;
+
+/**
+ * Returns a function that runs each try at one change. The controllers make that change at most once, if the try sends it before it
+ * waits for anything.
+ */
+export function oneChange() {
+  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  return (/** @type {() => Promise<unknown>} */ attempt) => {
+    changeKey = key;
+    try {
+      return attempt();
+    } finally {
+      changeKey = undefined;
+    }
+  };
+}
+
 /** @param {string} path @param {Query} query @param {RequestInit} init */
 export async function send(path, query, init) {
-  const headers = credentials(token.get());
+  const headers = { ...credentials(token.get()), ...(changeKey && { "idempotency-key": changeKey }) };
   const response = await fetch(`api/v1/${path}${queryString(query)}`, {
     ...init,
     headers,

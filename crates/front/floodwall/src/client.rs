@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use floodwall_api::Failure;
+use floodwall_api::{Failure, IDEMPOTENCY_KEY};
 use floodwall_config::Config;
 use floodwall_controller::Unavailable;
 use floodwall_model::{Member, Role};
@@ -162,14 +162,15 @@ impl Client {
             .with_context(|| format!("{}'s answer", self.controllers[self.current.get()].name))
     }
 
-    /// Every change that the API offers is harmless if made twice, so any request may be tried again. But the second
-    /// try may be refused because the first was made.
+    /// Every try has the same key, so a change is made at most once. But a controller may refuse a later try before it comes
+    /// to that, because the first was made.
     fn call_for_bytes(&self, method: Method, route: &Route, body: &str) -> Result<Vec<u8>> {
         let (first, mut excuses) = (self.current.get(), Vec::new());
         let (mut may_be_made, mut refusal) = (false, None);
+        let key = floodwall_keys::new_token();
         for index in (first..self.controllers.len()).chain(0..first) {
             let controller = &self.controllers[index];
-            let (status, answer) = match self.call_one(controller, &method, route, body) {
+            let (status, answer) = match self.call_one(controller, &method, route, body, &key) {
                 Ok(answered) => answered,
                 Err(error) => {
                     let is_unsent = matches!(error.downcast_ref(), Some(ureq::Error::Io(it)) if it.kind() == ErrorKind::ConnectionRefused);
@@ -212,10 +213,12 @@ impl Client {
         method: &Method,
         route: &Route,
         body: &str,
+        key: &str,
     ) -> Result<(StatusCode, Vec<u8>)> {
         let request =
             (Request::builder().method(method).uri(format!("{}/api/v1/{}", controller.http, route.0)))
                 .header("Authorization", format!("Bearer {}", self.token))
+                .header(IDEMPOTENCY_KEY, key)
                 .body(body)?;
         let timeout = if method == Method::GET { READ_TIMEOUT } else { WRITE_TIMEOUT };
         let timeout = if self.is_patient { PATIENT_TIMEOUT } else { timeout };

@@ -162,7 +162,7 @@ impl Nemesis {
         if self.next_reload.take_if(|at| *at <= now).is_some() {
             self.next_reload = Some(now.plus_ms(RELOAD_RETRY_MS));
             let (controller, plan) = (self.any(cluster, Role::Controller), self.plan.clone());
-            let deed = Deed::new(&Actor { name: "nemesis".into(), digest: None }, "reload", "");
+            let deed = Deed::new(&Actor { name: "nemesis".into(), digest: None, key: None }, "reload", "");
             let files = Files { base: Base::Any, ..plan.into() };
             cluster.request(&controller, |api| async move {
                 drop(api.controller.reload(deed, files, Route::Forced).await);

@@ -99,7 +99,7 @@ async fn only_the_time_since_the_backup_is_unwatched_whichever_disks_are_replace
 }
 
 async fn keep_for(cluster: &Cluster, days: u32) {
-    let (mut plan, by) = (plan(), Actor { name: "ana".into(), digest: None });
+    let (mut plan, by) = (plan(), Actor { name: "ana".into(), digest: None, key: None });
     plan.policy.retention_days = days;
     let files = Files { plan, base: Base::Any, texts: None };
     let controller = &cluster.attacks(NAMES[0]).controller;

@@ -16,7 +16,7 @@ async fn floods_are_blocked_while_a_drained_leader_hands_over_even_if_its_heir_d
         let (nodes, until) = ([(drained.into(), [].into())].into(), cluster.world.now().plus_ms(3_600_000));
         let drain =
             Drain { target: drained.into(), nodes, until, by: "operator".into(), comment: String::new() };
-        let deed = Deed::new(&Actor { name: "operator".into(), digest: None }, "drain", drained);
+        let deed = Deed::new(&Actor { name: "operator".into(), digest: None, key: None }, "drain", drained);
         let leader = &cluster.controllers[drained];
         leader.begin_drain(deed, drain, &leader.drains()).await.unwrap();
         for last in 0..20 {

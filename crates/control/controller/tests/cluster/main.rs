@@ -7,5 +7,6 @@ mod missed_plans;
 mod pausing;
 mod plans;
 mod relaying;
+mod repeating;
 mod restoring;
 mod revisions;

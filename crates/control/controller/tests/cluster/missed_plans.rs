@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use crate::harness::{Cluster, EDGE, REPLICAS, host, plan};
 
 async fn force(controller: &Handle, plan: Plan) {
-    let deed = Deed::new(&Actor { name: "operator".into(), digest: None }, "reload", "");
+    let deed = Deed::new(&Actor { name: "operator".into(), digest: None, key: None }, "reload", "");
     controller.reload(deed, Files { base: Base::Any, ..plan.into() }, Route::Forced).await.unwrap();
     sleep(Duration::from_secs(1)).await;
 }

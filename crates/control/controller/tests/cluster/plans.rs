@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use crate::harness::{CONTROLLERS, Cluster, EDGE, plan};
 
 pub(crate) fn deed(action: &str) -> Deed {
-    Deed::new(&Actor { name: "operator".into(), digest: None }, action, "")
+    Deed::new(&Actor { name: "operator".into(), digest: None, key: None }, action, "")
 }
 
 pub(crate) async fn force(controller: &Handle, plan: Plan) -> Result<Reloaded, Error> {
@@ -281,7 +281,7 @@ async fn a_revoked_token_changes_nothing_and_the_audit_log_outlives_every_contro
         created_by: "operator".into(),
         terms: Default::default(),
     };
-    let pause = Deed::new(&Actor { name: "ana".into(), digest: Some("1".into()) }, "pause", "");
+    let pause = Deed::new(&Actor { name: "ana".into(), digest: Some("1".into()), key: None }, "pause", "");
     controller.add_token(deed("add-token"), token).await.unwrap();
     controller.command_as(pause.clone(), Command::Pause(true)).await.unwrap();
     controller.revoke_token(deed("revoke-token"), "ana".into()).await.unwrap();

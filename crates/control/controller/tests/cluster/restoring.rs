@@ -23,7 +23,7 @@ async fn block_and_withdraw(cluster: &Cluster, last: u8) {
 }
 
 async fn force(cluster: &Cluster, plan: Plan) {
-    let deed = Deed::new(&Actor { name: "operator".into(), digest: None }, "reload", "");
+    let deed = Deed::new(&Actor { name: "operator".into(), digest: None, key: None }, "reload", "");
     let files = Files { base: Base::Any, ..plan.into() };
     cluster.controllers["c0"].reload(deed, files, Route::Forced).await.unwrap();
 }
@@ -156,7 +156,7 @@ async fn a_controller_that_is_behind_or_cut_off_does_not_clear_an_edge_that_was_
     let [leader, other, behind] = cluster.roles();
     [leader, other].into_iter().for_each(|name| cluster.world.cut(name, behind));
     let controller = &cluster.controllers[leader];
-    let deed = Deed::new(&Actor { name: "operator".into(), digest: None }, "reload", "");
+    let deed = Deed::new(&Actor { name: "operator".into(), digest: None, key: None }, "reload", "");
     controller.reload(deed, Files { base: Base::Any, ..plan("acme").into() }, Route::Forced).await.unwrap();
     sleep(Duration::from_secs(10)).await;
     cluster.flood(host(1));

@@ -1,6 +1,6 @@
 // What an operator can change. Each change is confirmed in a dialog that says what it will do.
 
-import { Refusal, call, describe } from "../api.js";
+import { Refusal, call, describe, oneChange } from "../api.js";
 import { h } from "../dom.js";
 import { target } from "../format.js";
 import { live } from "../live.js";
@@ -28,14 +28,16 @@ export function confirm(title, verb, content, act, isReading = false) {
   );
   const dialog = /** @type {HTMLDialogElement} */ (h("dialog", { "aria-label": title }, form));
   dialog.onclose = () => dialog.remove();
+  let once = oneChange();
   form.onsubmit = async (event) => {
     event.preventDefault();
     submit.toggleAttribute("disabled", true);
     try {
-      await act(new FormData(form));
+      await once(() => act(new FormData(form)));
       dialog.close();
     } catch (error) {
       const isRefused = error instanceof Refusal && error.status < 500;
+      if (isRefused) once = oneChange();
       const doubt = isReading
         ? `Nothing was changed: ${describe(error)}.`
         : "The controllers did not confirm it. It may still take effect: check before trying again.";

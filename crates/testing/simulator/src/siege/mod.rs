@@ -126,7 +126,8 @@ fn give(order: Order, cluster: &mut Cluster) {
                 drop(api.controller.command(Command::Block(block)).await);
             }
             Order::Reload(plan) => {
-                let deed = Deed::new(&Actor { name: "operator".into(), digest: None }, "reload", "");
+                let deed =
+                    Deed::new(&Actor { name: "operator".into(), digest: None, key: None }, "reload", "");
                 let files = Files { base: Base::Any, ..(*plan).into() };
                 drop(api.controller.reload(deed, files, Route::Forced).await);
             }
