@@ -64,6 +64,8 @@ type Review = {
   matches_text: string;
   except: string[];
   existing: Rule | null;
+  revision: number;
+  suppressed_until: number | null;
   hits: { now: number | null; flood: number | null; usual: number | null; doubt: string | null } | null;
 };
 type Explanation = { blocked: boolean; verdict: string; notes: string[] };

@@ -179,6 +179,13 @@ pub enum Refusal {
     WouldUnblock { target: IpNet, id: RuleId, by: String },
     #[error("{by} has changed rule {id} since you looked at it; look at it again")]
     Revised { id: RuleId, by: String },
+    #[error("the rule that you looked at on {0} has since been withdrawn, ended or changed; look again")]
+    Outdated(IpNet),
+    #[error(
+        "an order by {by} stops more of `{selector}`, so this one would have no effect; leave that match out, or ask to \
+         replace the rule's orders"
+    )]
+    Outweighed { selector: String, by: String },
     #[error("a rule takes at most {MOST_ORDERS} of operators' matches")]
     TooManyMatches,
     #[error("a match's source is not of the same address family as {0}")]

@@ -373,11 +373,13 @@ impl Ledger {
             quiet_after: rule.hold_seconds.filter(|_| by == EndedBy::Quiet),
         };
         self.past.insert(target, past);
+        // An operator's own rule can stand on a suppressed target.
+        let standing = self.suppressed_until(target, at).unwrap_or_default();
         match by {
             // It had no fresh evidence behind it, so any that there is shows its flood to be back.
-            EndedBy::Quiet => self.veto(target, at.plus_ms(-policy::FRESH_MS), Time::default(), at),
+            EndedBy::Quiet => self.veto(target, at.plus_ms(-policy::FRESH_MS), standing, at),
             EndedBy::Operator { suppressed_until, .. } => self.veto(target, at, suppressed_until, at),
-            _ => self.veto(target, at, Time::default(), at),
+            _ => self.veto(target, at, standing, at),
         }
         if self.past.len() > REMEMBERED {
             self.forget_older_half();

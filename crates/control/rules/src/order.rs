@@ -5,6 +5,8 @@ use floodwall_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::Refusal;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Measure {
     /// With no action, it follows the customer's row.
@@ -28,6 +30,11 @@ impl Measure {
         Selector::for_classes(classes).map(move |selector| Self::Match { selector, action })
     }
 
+    fn as_match(self, by_row: Action) -> Option<Match> {
+        let Self::Match { selector, action } = self else { return None };
+        Some(Match { selector, action: action.unwrap_or(by_row) })
+    }
+
     pub fn step(self) -> Mitigation {
         if let Self::Step { step, .. } = self { step } else { Mitigation::Filter }
     }
@@ -42,14 +49,10 @@ impl Order {
     /// Whether `other` adds nothing to it, at any time, in a row with this action.
     pub(crate) fn holds(&self, other: &Self, by_row: Action) -> bool {
         let outlasts = self.until.is_none_or(|own| other.until.is_some_and(|theirs| theirs <= own));
-        let resolved =
-            |selector, action: Option<Action>| Match { selector, action: action.unwrap_or(by_row) };
         outlasts
-            && match (self.measure, other.measure) {
-                (Measure::Match { selector, action }, Measure::Match { selector: inner, action: its }) => {
-                    resolved(selector, action).holds(resolved(inner, its))
-                }
-                (own, theirs) => own.step() == theirs.step(),
+            && match self.measure.as_match(by_row).zip(other.measure.as_match(by_row)) {
+                Some((own, theirs)) => own.holds(theirs),
+                None => self.measure.step() == other.measure.step(),
             }
     }
 
@@ -71,6 +74,16 @@ impl Order {
         let forced = orders.iter().filter(|it| matches!(it.measure, Measure::Step { is_forced: true, .. }));
         (!orders.is_empty()).then(|| Manual { matches: matches.collect(), step: step(forced) })
     }
+}
+
+/// Refuses a match that is not among the orders, unless one of them does just what it asks for.
+pub(crate) fn outweighed(measure: Measure, orders: &[Order], by_row: Action) -> Option<Refusal> {
+    let asked = measure.as_match(by_row)?;
+    let all = orders.iter().filter_map(|order| Some((order.measure.as_match(by_row)?, &order.by)));
+    let mut holding = all.filter(|(given, _)| given.holds(asked));
+    let is_met = holding.clone().any(|(given, _)| given.action == asked.action);
+    let (_, by) = holding.next().filter(|_| !is_met)?;
+    Some(Refusal::Outweighed { selector: asked.selector.to_string(), by: by.clone() })
 }
 
 /// The strongest step that some orders ask for.

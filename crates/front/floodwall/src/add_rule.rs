@@ -98,7 +98,8 @@ pub(crate) fn run(add: Add, client: &Client, by: Option<String>, json: bool) -> 
     print(json, client.send(Method::POST, Route::new("rules"), &new)?, |rule: Rule| table(&[rule]))
 }
 
-fn review(Review { target, owner, mitigation, matches_text, except, existing, hits }: Review) -> Result<()> {
+fn review(review: Review) -> Result<()> {
+    let Review { target, owner, mitigation, matches_text, except, existing, hits, .. } = review;
     output::line(format!("{target} belongs to {} by {}, and can be blocked.", owner.customer, owner.prefix))?;
     output::line(match mitigation {
         Mitigation::Filter => format!("The rule would match {matches_text}."),
@@ -107,6 +108,12 @@ fn review(Review { target, owner, mitigation, matches_text, except, existing, hi
     })?;
     hits.iter().try_for_each(|hits| output::line(in_words(hits)))?;
     spares(&except)?;
+    if let Some(until) = review.suppressed_until {
+        output::line(format!(
+            "Floods on it would still raise only an alert until {}.",
+            units::moment(until)
+        ))?;
+    }
     existing.map_or(Ok(()), |rule| {
         output::line(format!("The block would take over rule {}, which matches {}.", rule.id, rule.matches()))
     })

@@ -30,7 +30,11 @@ impl Ledger {
         } else if rule.is_none() && self.rules.len() >= plan.policy.budget as usize {
             return Err(Refusal::Budget(plan.policy.budget));
         }
-        rule.iter().try_for_each(|rule| rule.check_revision(block.revision))?;
+        match rule {
+            Some(rule) => rule.check_revision(block.revision)?,
+            None if block.revision > Some(0) => return Err(Refusal::Outdated(permit.target)),
+            None => {}
+        }
 
         let until = block.lasts_seconds.map(|seconds| at.plus_ms(i64::from(seconds) * 1000));
         let before = rule.map_or(&[][..], |rule| &rule.orders);
@@ -47,11 +51,14 @@ impl Ledger {
                 is_in_vain = false;
             }
         }
+        let outweighed =
+            block.measures.iter().find_map(|measure| order::outweighed(*measure, &orders, by_row));
         match rule.filter(|_| is_in_vain) {
             Some(rule) => {
                 let (target, id, by) = (rule.target(), rule.id().clone(), orders[0].by.clone());
                 Err(Refusal::WouldUnblock { target, id, by })
             }
+            None if let Some(refusal) = outweighed => Err(refusal),
             None if orders.len() > MOST_ORDERS => Err(Refusal::TooManyMatches),
             None => {
                 let origin = Origin::Operator { by: String::new(), comment: String::new() };
@@ -90,7 +97,6 @@ impl Ledger {
         self.tail.expiries.extend(orders.iter().filter_map(|order| Some((order.until?, target))));
         let origin = Origin::Operator { by: block.by.clone(), comment: block.comment.clone() };
         let Some(rule) = self.rule(target).cloned() else {
-            self.end_suppression(target, at);
             let rule = Rule::new(filter, row.customer.clone(), origin, at);
             return Ok(self.start(Rule { orders, revision: self.version + 1, ..rule }));
         };
@@ -173,13 +179,18 @@ impl Ledger {
 }
 
 impl Rule {
+    /// Its revision, or for a rule that has had no orders, a number that tells it from no rule and from any later one.
+    pub fn exact_revision(&self) -> u64 {
+        self.revision.max(self.first_version)
+    }
+
     /// Refuses an operator who has not seen what another has since done to it.
     fn check_revision(&self, seen: Option<u64>) -> Result<(), Refusal> {
         match self.orders.iter().max_by_key(|order| order.since) {
-            Some(newest) if seen.is_some_and(|seen| seen != self.revision) => {
-                Err(Refusal::Revised { id: self.id().clone(), by: newest.by.clone() })
-            }
-            _ => Ok(()),
+            _ if seen.is_none_or(|seen| [self.revision, self.exact_revision()].contains(&seen)) => Ok(()),
+            Some(newest) => Err(Refusal::Revised { id: self.id().clone(), by: newest.by.clone() }),
+            None if seen == Some(0) => Ok(()),
+            None => Err(Refusal::Outdated(self.target())),
         }
     }
 }

@@ -26,7 +26,7 @@ impl Ledger {
         all.filter(move |(_, until)| *until > now)
     }
 
-    pub(crate) fn suppressed_until(&self, target: IpNet, now: Time) -> Option<Time> {
+    pub fn suppressed_until(&self, target: IpNet, now: Time) -> Option<Time> {
         self.vetoes.by_target.get(&target).map(|veto| veto.suppressed_until).filter(|until| *until > now)
     }
 

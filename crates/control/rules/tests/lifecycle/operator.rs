@@ -195,3 +195,49 @@ fn a_match_with_its_own_action_is_no_blackhole_in_a_row_that_blackholes_every_fl
     rig.pass(2, &Second::quiet());
     assert_eq!(rig.rule(VICTIM).filter.step(), Mitigation::Blackhole);
 }
+
+#[test]
+fn a_block_is_refused_if_the_rule_that_its_operator_looked_at_has_been_withdrawn() {
+    for is_automatic in [true, false] {
+        let mut rig = Rig::flooded();
+        if !is_automatic {
+            rig.apply(Command::Block(order("icmp", None))).unwrap();
+        }
+        let stale = Block { revision: Some(rig.rule(VICTIM).exact_revision()), ..order("gre", None) };
+        rig.apply(withdraw(&rig.rule(VICTIM), 0)).unwrap();
+        assert_eq!(rig.apply(Command::Replace(stale.clone())), Err(Refusal::Outdated(net(VICTIM))));
+        rig.pass(1, &Second::quiet());
+        rig.flood(VICTIM, Class::Udp);
+        assert_eq!(rig.apply(Command::Block(stale.clone())), Err(Refusal::Outdated(net(VICTIM))));
+        rig.apply(Command::Block(Block { revision: Some(rig.rule(VICTIM).exact_revision()), ..stale }))
+            .unwrap();
+    }
+}
+
+#[test]
+fn a_suppression_outlasts_an_operators_match_and_its_end() {
+    let mut rig = Rig::flooded();
+    let until = rig.now.plus_ms(3_600_000);
+    rig.apply(withdraw(&rig.rule(VICTIM), 3600)).unwrap();
+    rig.apply(for_seconds(10, order("udp src-port 19", Some(8000)))).unwrap();
+    rig.pass(1, &Second::quiet());
+    rig.flood(VICTIM, Class::Udp);
+    assert_eq!(rig.matches(VICTIM), ["udp src-port 19 over 8000"]);
+    assert_eq!(rig.unblocked(VICTIM), Some(Origin::Alert(Unblocked::Suppressed { until })));
+    rig.pass(10, &Second::quiet());
+    rig.flood(VICTIM, Class::Udp);
+    assert_eq!(rig.targets(), [""; 0]);
+}
+
+#[test]
+fn a_request_is_refused_whole_if_a_stricter_order_would_void_one_of_its_matches() {
+    let mut rig = Rig::new();
+    rig.apply(Command::Block(order("udp src-port 19", None))).unwrap();
+    let both = |bps| {
+        let measures = ["udp src-port 19", "udp src-port 17"].map(|text| order(text, bps).measures).concat();
+        Command::Block(Block { measures, ..order("udp", None) })
+    };
+    let refusal = Refusal::Outweighed { selector: "udp src-port 19".into(), by: "bob".into() };
+    assert_eq!(rig.apply(both(Some(8000))), Err(refusal));
+    assert_eq!(rig.apply(both(None)).unwrap().unwrap().orders.len(), 2);
+}

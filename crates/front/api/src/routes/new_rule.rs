@@ -47,8 +47,8 @@ pub struct NewRule {
     /// Take the place of what operators have asked for on the target, even if that unblocks some traffic.
     #[serde(default)]
     pub replace: bool,
-    /// The `revision` of the target's rule as it was seen, or 0 if it had none. If an operator has changed the rule since,
-    /// the request is refused.
+    /// The `revision` of the target's rule as it was seen, or 0 if it had none. If that rule has ended, or an operator has
+    /// changed the target's rule since, the request is refused.
     pub revision: Option<u64>,
 }
 

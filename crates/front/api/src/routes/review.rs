@@ -4,7 +4,7 @@ use axum::body::Bytes;
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use floodwall_config::words;
-use floodwall_model::{ClassSet, Mitigation, Privilege, Selector};
+use floodwall_model::{ClassSet, Mitigation, Privilege, Selector, Time};
 use floodwall_rules::{Block, Context, Measure, Refusal};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,11 @@ pub struct Review {
     pub except: Vec<IpNet>,
     /// The rule that the target has now, which the block would take over.
     pub existing: Option<Rule>,
+    /// Send it with the block, which is then refused if that rule has ended or an operator has changed the target's rule.
+    pub revision: u64,
+    /// Until then floods on the target raise only an alert, with the block or without it.
+    #[schema(value_type = Option<i64>)]
+    pub suppressed_until: Option<Time>,
     /// How much traffic the request's own matches would hit. Null for a diversion or a blackhole, and in answer to a `GET`.
     pub hits: Option<Hits>,
 }
@@ -105,6 +110,8 @@ async fn outcome(api: &Api, block: &Block, replaces: bool) -> Result<Review, Err
             mitigation: filter.step(),
             matches_text: words::matches(&filter.shown_matches()),
             existing: ledger.rule(permit.target).map(|rule| Rule::recorded(rule)),
+            revision: ledger.rule(permit.target).map_or(0, |rule| rule.exact_revision()),
+            suppressed_until: ledger.suppressed_until(permit.target, now),
             except: permit.except,
             hits: None,
         })

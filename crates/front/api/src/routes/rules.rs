@@ -251,7 +251,7 @@ pub(super) async fn block(
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 pub(super) struct WithdrawalQuery {
-    /// For how long floods on the target then raise only an alert: 300 by default.
+    /// For how long floods on the target then raise only an alert. By default 300, or the rest of a longer suppression.
     suppress_seconds: Option<u32>,
     /// The rule's `revision` as it was seen. If an operator has changed the rule since, the withdrawal is refused.
     revision: Option<u64>,
@@ -269,11 +269,24 @@ pub(super) async fn withdraw(
     Path(id): Path<String>,
     Query(query): Query<WithdrawalQuery>,
 ) -> Result<Json<Rule>, Error> {
-    let suppress_seconds = query.suppress_seconds.unwrap_or(Withdrawal::DEFAULT_SUPPRESS_SECONDS);
+    let suppress_seconds = match query.suppress_seconds {
+        Some(stated) => stated,
+        None => seconds_suppressed(&api, &id).await?.max(Withdrawal::DEFAULT_SUPPRESS_SECONDS),
+    };
     let (by, comment) = remarks(&actor, query.by, query.comment)?;
     let deed = deed(&actor, "withdraw", format!("suppressed for {suppress_seconds} s"), &by, &comment);
     let withdrawal = Withdrawal { id: id.into(), suppress_seconds, revision: query.revision, by, comment };
     command(&api, deed, Command::Withdraw(withdrawal)).await
+}
+
+/// What is left of the suppression of a rule's target. It cannot grow while that rule stands.
+async fn seconds_suppressed(api: &Api, id: &str) -> Result<u32, Error> {
+    api.controller.catch_up().await?;
+    let now = api.controller.now();
+    let until = api.controller.peek(|ledger| {
+        ledger.suppressed_until(ledger.rules().find(|rule| **rule.id() == *id)?.target(), now)
+    });
+    Ok(until.map_or(0, |until| until.ms_since(now).unsigned_abs().div_ceil(1000) as u32))
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

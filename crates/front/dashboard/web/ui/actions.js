@@ -7,7 +7,7 @@ import { live } from "../live.js";
 
 const UNLESS = "unless the plan or the budget allows only an alert";
 const SUPPRESSIONS = {
-  300: "5 minutes",
+  300: "5 minutes, or the rest of an earlier suppression",
   3600: "1 hour",
   86400: "1 day",
   0: "No time: block it again at once",
@@ -87,7 +87,7 @@ export async function askToWithdraw(rule) {
   ];
   confirm(`Withdraw the rule on ${target(rule.target)}?`, "Withdraw", content, (form) =>
     call("DELETE", `rules/${encodeURIComponent(rule.id)}`, {
-      suppress_seconds: `${form.get("seconds")}`,
+      suppress_seconds: form.get("seconds") === "300" ? undefined : `${form.get("seconds")}`,
       revision: rule.revision,
       comment: `${form.get("comment")}`,
     }),

@@ -2,7 +2,7 @@
 
 import { Refusal, call } from "../api.js";
 import { h } from "../dom.js";
-import { duration, si, target } from "../format.js";
+import { day, duration, minute, si, target } from "../format.js";
 import { link } from "../route.js";
 import { PROTOCOLS } from "../series.js";
 import { confirm, reasonField } from "./actions.js";
@@ -97,7 +97,7 @@ async function review(rule) {
   // As a replacement it is not refused for what the target has already, which the dialog offers to replace.
   /** @type {Review} */
   const reviewed = await call("POST", "rules/review", {}, { ...rule, replace: true });
-  const { owner, mitigation, except, existing } = reviewed;
+  const { owner, mitigation, except, existing, revision, suppressed_until: until } = reviewed;
   const spared = [
     ...except.slice(0, MOST_SPARED).map(target),
     ...(except.length > MOST_SPARED ? [`${except.length - MOST_SPARED} more`] : []),
@@ -116,6 +116,8 @@ async function review(rule) {
     reviewed.hits && hitShares(reviewed.hits),
     except.length > 0 &&
       h("p", null, `It spares ${spared.join(", ")}: other customers' or never-block ranges.`),
+    until !== null &&
+      h("p", null, `Floods on it will still raise only an alert until ${day(until)}, ${minute(until)}.`),
     existing && h("p.warn", null, `It takes over the rule that matches ${matched(existing)} there now.`),
     existing?.origin === "operator"
       ? [
@@ -125,8 +127,8 @@ async function review(rule) {
       : existing && h("p.warn", null, "That traffic stays blocked as well, until its flood is over."),
   ];
   confirm(`Block ${rule.target}?`, "Block", warnings, async (form) => {
-    const replacing = form.has("replace") && { replace: true, revision: existing?.revision };
-    location.hash = link("attack", { id: (await call("POST", "rules", {}, { ...rule, ...replacing })).id });
+    const asSeen = { ...rule, revision, replace: form.has("replace") };
+    location.hash = link("attack", { id: (await call("POST", "rules", {}, asSeen)).id });
   });
 }
 
