@@ -79,7 +79,7 @@ impl Node {
     }
 }
 
-fn members(api: &Api) -> impl Iterator<Item = (Member, Option<NodeHealth>)> + use<> {
+pub(super) fn members(api: &Api) -> impl Iterator<Item = (Member, Option<NodeHealth>)> + use<> {
     let members =
         api.controller.plans().map_or_else(|| api.config.members(), |plans| plans.newest().members.clone());
     let mut roster = api.controller.roster().nodes();

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use floodwall_model::routers::ExportKind;
-use floodwall_model::{ExporterState, NodeName};
+use floodwall_model::{ExporterState, NodeName, Role};
+use serde::Deserialize;
 
 use super::cluster::{self, Exporter};
 use crate::Api;
@@ -14,18 +15,19 @@ use crate::Api;
 pub(super) struct Hearing(pub(super) BTreeMap<IpAddr, BTreeSet<NodeName>>);
 
 impl Hearing {
-    /// A declared copy stands for all of its router's addresses, and a declared part for none.
+    /// A declared copy stands for all of its router's addresses, and a part for none, be it declared or found by a replica.
     pub(super) fn of(api: &Api, exporters: &[Exporter]) -> Self {
         let plan = api.plan().ok();
         let routers = plan.iter().flat_map(|plan| &plan.policy.exporters.routers);
         let routers: BTreeMap<_, _> =
             routers.flat_map(|it| it.addresses().map(move |address| (address, it))).collect();
-        let mut hearing = Self::default();
+        let (mut hearing, split) = (Self::default(), split_exporters(api));
         for Exporter { collector, health, .. } in exporters.iter().filter(|one| one.is_live()) {
             let mut add = |address| _ = hearing.0.entry(address).or_default().insert(collector.clone());
             match routers.get(&health.address).and_then(|router| Some((router, router.exports?))) {
                 Some((router, ExportKind::Copies)) => router.addresses().for_each(add),
                 Some((_, ExportKind::Parts)) => {}
+                None if split.contains(&health.address) => {}
                 None => add(health.address),
             }
         }
@@ -39,6 +41,17 @@ impl Hearing {
     pub(super) fn has(&self, router: IpAddr) -> bool {
         self.0.contains_key(&router)
     }
+}
+
+fn split_exporters(api: &Api) -> BTreeSet<IpAddr> {
+    #[derive(Deserialize)]
+    struct Report {
+        split_exporters: Vec<IpAddr>,
+    }
+    let replicas = cluster::members(api).filter(|(member, _)| member.role == Role::Aggregator);
+    let running = replicas.filter_map(|(_, health)| health.filter(|it| it.up));
+    let reports = running.filter_map(|it| serde_json::from_str::<Report>(&it.detail).ok());
+    reports.flat_map(|report| report.split_exporters).collect()
 }
 
 /// The routers that a collector had when this controller last heard it, or else when it was drained.

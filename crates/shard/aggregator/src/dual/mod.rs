@@ -22,6 +22,7 @@ mod newcomers;
 mod order;
 mod receivers;
 mod spares;
+mod split;
 mod suspects;
 #[cfg(test)]
 mod tests;
@@ -99,6 +100,7 @@ pub(crate) struct Arbiter {
     next_review: Instant,
     /// As of the last [`Self::tidy`].
     pub(crate) suspicions: Vec<Suspicion>,
+    pub(crate) split_exporters: Vec<IpAddr>,
 }
 
 impl Arbiter {
@@ -332,5 +334,6 @@ impl Arbiter {
         self.spares.tidy(&forgotten, |feed| self.shared.contains(feed));
         self.exporters.retain(|(id, _, source)| all.contains_key(&Feed::new(*source, *id)));
         self.suspicions = self.receivers.suspicions(now);
+        self.split_exporters = self.receivers.split_exporters(now);
     }
 }

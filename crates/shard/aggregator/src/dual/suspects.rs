@@ -74,7 +74,7 @@ impl Receivers {
     }
 
     /// The exporter of a feed that is sending, and has been for long enough to be judged.
-    fn sender(&self, feed: Feed, now: Instant) -> Option<IpAddr> {
+    pub(super) fn sender(&self, feed: Feed, now: Instant) -> Option<IpAddr> {
         let receiver = self.all.get(&feed)?;
         let [first, last] = receiver.clued_at?;
         receiver.exporter.filter(|_| last - first >= PRESENCE && now - last < PRESENCE)

@@ -164,6 +164,11 @@ impl Replica {
         &self.arbiter.suspicions
     }
 
+    /// The routers that send different records to different collectors.
+    pub fn split_exporters(&self) -> &[std::net::IpAddr] {
+        &self.arbiter.split_exporters
+    }
+
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()
     }
