@@ -32,7 +32,7 @@ const SECONDS_ASKED: i64 = 4 * Steps::MOST;
 const DETAILS_SECONDS: i64 = 300;
 
 pub(crate) async fn run(attacks: &Attacks) {
-    let (mut noted_at, mut asked_days) = (None, None);
+    let (mut noted_at, mut asked_days, mut was_recording) = (None, None, false);
     loop {
         attacks.has_caught_up.store(false, Ordering::Relaxed);
         attacks.copied_before().clear();
@@ -40,9 +40,14 @@ pub(crate) async fn run(attacks: &Attacks) {
         attacks.has_caught_up.store(true, Ordering::Relaxed);
         let mut next_round = Instant::now();
         while attacks.has_caught_up() {
+            let is_recording = attacks.is_recording();
+            if is_recording != std::mem::replace(&mut was_recording, is_recording) {
+                watch::note(attacks, &mut noted_at).await;
+                noted_at = noted_at.filter(|_| is_recording);
+            }
             let days = attacks.controller.plans().map(|plans| plans.newest().policy.retention_days);
             if std::mem::replace(&mut asked_days, days) != days || Instant::now() >= next_round {
-                if attacks.controller.has_true_time() && attacks.full.get() == 0 {
+                if is_recording {
                     watch::note(attacks, &mut noted_at).await;
                 }
                 tidy(attacks, &mut copied_to).await;

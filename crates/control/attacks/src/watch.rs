@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use floodwall_model::{Epoch, Time};
+use floodwall_model::{Epoch, Member, Time};
 use rangemap::RangeSet;
 use redb::{Database, Error, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 
@@ -50,13 +50,25 @@ impl Attacks {
         Unwatched { before, breaks }
     }
 
-    /// Where no controller has noted any time, the cluster is new or ran a version that noted none.
+    /// Where no controller has noted any time, the cluster is new or ran a version that may have kept no records.
     fn first_watch(&self, now: Epoch) -> Range<Epoch> {
-        self.controller.registry(|registry| registry.tenure().began()).min(now)..now + 1
+        let began = self.controller.registry(|registry| registry.tenure().began());
+        (if (0..=60 + BRIEF_SECONDS).contains(&now.saturating_sub(began)) { began } else { now })..now + 1
+    }
+
+    /// Whether any flood would now get a record, which takes a replica to prove it and a leader to commit it.
+    pub(crate) fn is_recording(&self) -> bool {
+        let (controller, plans) = (&self.controller, self.controller.plans_or_files());
+        let is_up = |replica: &Member| controller.is_up(&replica.name);
+        controller.has_true_time()
+            && controller.leader().is_some()
+            && self.full.get() == 0
+            && (0..plans.newest().shards)
+                .all(|shard| plans.newest().replicas(shard).map(is_up).max() != Some(false))
     }
 }
 
-/// Notes that this controller is recording, and has been since `noted_at` unless that is long ago.
+/// Notes that this controller is recording, and has been since `noted_at` unless that is long ago or unset.
 pub(crate) async fn note(attacks: &Attacks, noted_at: &mut Option<Time>) -> Option<()> {
     let (all, now) = (attacks.watched().await, attacks.controller.now());
     let mut watched = all.value;

@@ -70,8 +70,7 @@ impl Cluster {
         name: &'static str,
         change: impl FnOnce(Vec<u8>) -> Option<Vec<u8>>,
     ) {
-        self.world.crash(name);
-        self.running.remove(name);
+        self.kill(name);
         let (before, mut image) = (self.world.disk_image(name), DiskImage::default());
         let mut files: BTreeMap<_, _> = before.files().collect();
         let changed = files.remove(store::NAME).and_then(change);
@@ -112,6 +111,11 @@ impl Cluster {
             self.start(name).await;
         }
         self.wait_ready().await;
+    }
+
+    pub(super) fn kill(&mut self, name: &str) {
+        self.world.crash(name);
+        self.running.remove(name);
     }
 
     fn is_ready(&self) -> bool {
