@@ -95,6 +95,12 @@ struct Driver<S> {
     rationed: BTreeMap<NodeName, (bool, Places)>,
 }
 
+impl<S> Drop for Driver<S> {
+    fn drop(&mut self) {
+        self.saver.write_last(std::mem::take(&mut self.outbox));
+    }
+}
+
 impl<S: Socket> Driver<S> {
     async fn run(mut self) {
         let clock = self.uplink.env.clock.clone();

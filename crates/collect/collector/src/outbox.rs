@@ -7,8 +7,9 @@
 //! Replicas hold windows only in memory. If all three restart, they ask again for deltas that they had acknowledged.
 //!
 //! Those that most replicas have are moved from memory to the shelf, which goes with this process. The spool is for surviving
-//! its crash, and gets a delta only if a majority of its replicas still lack it after a second.
+//! its crash, and gets a delta only if a majority of its replicas still lack it after a second, or as the collector stops.
 
+mod bequest;
 mod room;
 #[cfg(test)]
 mod tests;

@@ -24,7 +24,7 @@ type Write = Pin<Box<dyn Future<Output = Result<Store, DiskError>> + Send>>;
 
 pub(crate) struct Saver {
     disk: Disk,
-    /// `None` during a write and after a failure.
+    /// `None` after a failure.
     store: Option<Store>,
     write: Option<Write>,
     next_write: Instant,
@@ -86,7 +86,7 @@ impl Saver {
         if learned.is_none() && spool == SpoolChanges::default() {
             return;
         }
-        let (disk, store) = (self.disk.clone(), self.store.take());
+        let (disk, store) = (self.disk.clone(), self.store.clone());
         self.write = Some(Box::pin(async move {
             let store = match store {
                 Some(store) => store,
@@ -100,9 +100,16 @@ impl Saver {
     pub(crate) async fn written(&mut self) -> Result<(), DiskError> {
         let Some(write) = &mut self.write else { return std::future::pending().await };
         let result = write.await;
-        self.write = None;
+        (self.write, self.store) = (None, None);
         self.store = Some(result?);
         Ok(())
+    }
+
+    /// For a collector that is stopping. It blocks.
+    pub(crate) fn write_last(&self, outbox: Outbox) {
+        if let Some(Err(error)) = self.store.as_ref().map(|store| store.write(None, outbox.into_bequest())) {
+            tracing::error!(%error, "cannot keep the counts whose minutes are not saved yet");
+        }
     }
 
     /// After a failed write, everything is written afresh, but not at once.

@@ -102,7 +102,7 @@ fn write(file: File, deltas: Vec<(DeltaId, Frame)>) -> io::Result<Written> {
     Ok((file, places))
 }
 
-fn read(place: &Place) -> io::Result<Frame> {
+pub(crate) fn read(place: &Place) -> io::Result<Frame> {
     let mut bytes = vec![0; place.length];
     place.file.read(place.offset, &mut bytes)?;
     if xxh3_64(&bytes) != place.checksum {

@@ -28,6 +28,7 @@ pub(crate) struct Saved {
 }
 
 /// An open database. An error consumes it, because redb must be opened again after one.
+#[derive(Clone)]
 pub(crate) struct Store(Arc<Database>);
 
 impl Store {
@@ -65,7 +66,12 @@ impl Store {
         Ok(Saved { learned, spool })
     }
 
-    fn write(&self, learned: Option<(Time, Vec<u8>)>, changes: SpoolChanges) -> Result<(), redb::Error> {
+    /// Blocks.
+    pub(crate) fn write(
+        &self,
+        learned: Option<(Time, Vec<u8>)>,
+        changes: SpoolChanges,
+    ) -> Result<(), redb::Error> {
         let transaction = self.0.begin_write()?;
         if changes.clear {
             transaction.delete_table(SPOOL)?;

@@ -269,3 +269,13 @@ fn when_full_it_drops_what_a_majority_has_before_older_deltas_that_nobody_has() 
     outbox.enforce_bounds(at(2) + UNSAVED_FOR);
     assert_eq!((outbox.stats().bytes, outbox.stats().abandoned), (0, 10));
 }
+
+#[test]
+fn a_collector_that_stops_spools_the_acknowledged_deltas_of_unsaved_minutes() {
+    let mut outbox = outbox();
+    (0..3).for_each(|sequence| keep(&mut outbox, 0, sequence, 1, at(sequence)));
+    assert_eq!(outbox.poll_spool(at(1)).insert.len(), 1);
+    REPLICAS.into_iter().for_each(|replica| outbox.handle_ack(replica, &unsaved(0..3), at(3)));
+    let SpoolChanges { insert, remove, .. } = outbox.into_bequest();
+    assert_eq!((Vec::from_iter(insert.iter().map(|(id, _)| id.sequence)), remove), (vec![0, 1, 2], vec![]));
+}
