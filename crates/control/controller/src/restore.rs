@@ -80,7 +80,10 @@ pub(crate) async fn catch_up(handle: &Handle) {
     while handle.barrier().await.is_err() || !shared.clock.is_synced() {
         let is_due = shared.consensus.standing().borrow().caught_up && !handle.has_begun();
         if is_due && shared.clock.is_synced() && !handle.has_lost_commits() {
-            let begin = || Proposal { at: handle.now(), change: Change::Begin(shared.lineage) };
+            let begin = || Proposal {
+                at: handle.now(),
+                change: Change::Begin(shared.lineage, shared.is_from_backup),
+            };
             drop(shared.consensus.propose(begin).await);
         }
         sleep(RETRY_AFTER).await;

@@ -26,8 +26,8 @@ pub(crate) struct Proposal {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
     Rules(Vec<Command>),
-    /// The first change after a restore.
-    Begin(Lineage),
+    /// The first change after a restore, and whether that named a backup.
+    Begin(Lineage, bool),
     /// An operator's request. If it succeeds, it enters the audit log in the same step.
     Asked(Deed, Request),
     /// New places for some rows of the plan with this version.
@@ -93,7 +93,7 @@ impl Machine for State {
             Change::MoveRows(version, places) => {
                 outcome = Outcome::Reloaded(self.registry.move_rows(version, places, at));
             }
-            Change::Begin(lineage) => self.begin(lineage, at),
+            Change::Begin(lineage, is_backup) => self.begin(lineage, is_backup, at),
             Change::Tokens(controller, tokens) => {
                 if self.access.list(tokens) {
                     self.access
@@ -148,7 +148,7 @@ impl State {
         self.first_plan = self.registry.version();
     }
 
-    fn begin(&mut self, lineage: Lineage, at: Time) {
+    fn begin(&mut self, lineage: Lineage, is_backup: bool, at: Time) {
         if std::mem::replace(&mut self.lineage, lineage) == lineage {
             return;
         }
@@ -163,7 +163,13 @@ impl State {
         }
         self.begin_plans(at);
         self.ledger.begin_lineage(lineage, at);
-        (self.restored_at, self.drains) = (Some(at), Drains::default());
+        self.restored_at = Some(at);
+        // A backup's drains may have been ended since, and would quiet alerts.
+        if is_backup {
+            for drain in std::mem::take(&mut self.drains).in_force(at) {
+                self.access.record(Deed::new(&by, "end-drain", &drain.target), at);
+            }
+        }
     }
 
     fn command(&mut self, commands: &[Command], at: Time) -> Outcome {

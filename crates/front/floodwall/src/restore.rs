@@ -39,7 +39,7 @@ pub(crate) fn run(Args { dir, from }: Args) -> Result<()> {
     }
     output::line(match from {
         Some(name) => format!(
-            "Move {name}'s data folder aside, and put its backup in its place. The cluster goes on from that.\n\
+            "Move {name}'s data folder aside, and put its backup in its place. The cluster goes on from that, with no drains.\n\
              If the old folder has an attacks.redb, move that into the new one as attacks-newer.redb."
         ),
         None => "The cluster goes on from the newest data that any controller has, or from its files if none has any.".into(),

@@ -4,7 +4,7 @@ use floodwall_controller::{Actor, Deed, Drain};
 use floodwall_fakes::Conditions;
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, host};
+use crate::harness::{Cluster, EDGE, host};
 
 #[tokio::test(start_paused = true)]
 async fn floods_are_blocked_while_a_drained_leader_hands_over_even_if_its_heir_dies_meanwhile() {
@@ -36,5 +36,26 @@ async fn floods_are_blocked_while_a_drained_leader_hands_over_even_if_its_heir_d
         cluster.start(heir).await;
         sleep(Duration::from_secs(15)).await;
         assert_ne!(cluster.roles()[0], drained);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_outlasts_a_new_authority_and_a_restore_from_a_backup_ends_it_in_the_audit_log() {
+    for from in [None, Some("c0")] {
+        let mut cluster = Cluster::running(1).await;
+        let (nodes, until) = ([(EDGE.into(), [].into())].into(), cluster.world.now().plus_ms(3_600_000));
+        let drain =
+            Drain { target: EDGE.into(), nodes, until, by: "operator".into(), comment: String::new() };
+        let controller = &cluster.controllers["c0"];
+        controller.begin_drain(crate::plans::deed("drain"), drain, &controller.drains()).await.unwrap();
+        controller.catch_up().await.unwrap();
+        cluster.world.declare_restore(from);
+        cluster.restart_controllers().await;
+
+        let controller = &cluster.controllers["c1"];
+        controller.catch_up().await.unwrap();
+        assert!(controller.restored_at().is_some());
+        assert_eq!(controller.drains().until(EDGE, controller.now()), from.is_none().then_some(until));
+        assert_eq!(controller.access(|it| it.log().any(|entry| entry.action == "end-drain")), from.is_some());
     }
 }
