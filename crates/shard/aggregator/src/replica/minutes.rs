@@ -177,6 +177,7 @@ impl Replica {
             }
             if self.waits_for_time(start, now)
                 || self.awaits_replay(start, now)
+                || self.windows.may_be_ahead(start, now.instant)
                 || (self.drafted.contains_key(&start) && self.is_being_mended(start, now))
             {
                 continue;

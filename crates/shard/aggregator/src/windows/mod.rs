@@ -28,6 +28,8 @@ const RESENT_WITHIN: Duration = Duration::from_secs(305);
 const KEEP_AFTER_CHANGE: Duration = Duration::from_secs(60);
 /// The longest that a window stays, even if it is still open. Cisco's default active timeout is 30 minutes.
 const KEEP_AT_MOST: Duration = Duration::from_secs(35 * 60);
+/// A step ahead is believed once it has stood for this long.
+const STEP_STANDS_AFTER: Duration = Duration::from_secs(60);
 /// How far ahead of this replica's time a sketch may be.
 pub(crate) const AHEAD_SECONDS: Epoch = 10;
 /// A window's sketches are added up once no more have come for this long. While it is open, they must also take more
@@ -50,6 +52,8 @@ pub(crate) struct Windows {
     has_forgotten: bool,
     /// The minutes that a step of true time has skipped whole. They never existed, whatever the collectors close.
     skipped: RangeSet<Epoch>,
+    /// The seconds that the last step ahead went over, and when it came.
+    step: Option<(Range<Epoch>, Instant)>,
 }
 
 /// Whether a window that nothing holds open is gone by now.
@@ -77,6 +81,7 @@ impl Windows {
             horizon: first_horizon(now),
             has_forgotten: false,
             skipped: RangeSet::new(),
+            step: None,
         }
     }
 
@@ -141,14 +146,28 @@ impl Windows {
             self.ledgers.retain(|epoch, _| !minutes.contains(epoch));
             self.skipped.insert(minutes);
         }
+        // A much smaller step only trims the one before it.
+        let size = |seconds: &Range<Epoch>| seconds.end - seconds.start;
+        let recent = self.step.as_ref().filter(|(_, at)| now.instant - *at < STEP_STANDS_AFTER);
+        if size(&seconds) > recent.map_or(0, |(before, _)| size(before) / 2) {
+            self.step = Some((seconds, now.instant));
+        }
         self.skipped.remove(minute_of(now.time.epoch())..Epoch::MAX);
         self.skipped.remove(Epoch::MIN..self.horizon);
+    }
+
+    /// Whether only a recent step has brought a minute's end. If that is taken back, some of the minute is still to come.
+    pub(crate) fn may_be_ahead(&self, start: Epoch, now: Instant) -> bool {
+        self.step.as_ref().is_some_and(|(seconds, at)| {
+            let left = Duration::from_secs((start + 60 - seconds.start).max(0).unsigned_abs());
+            now - *at < left.min(STEP_STANDS_AFTER)
+        })
     }
 
     /// Drops the windows that a step back has made the future again.
     pub(crate) fn step_back(&mut self, now: Now) {
         self.ledgers.split_off(&now.time.epoch());
-        self.horizon = self.horizon.min(first_horizon(now));
+        (self.horizon, self.step) = (self.horizon.min(first_horizon(now)), None);
     }
 
     /// The windows that may be made now.
