@@ -111,6 +111,8 @@ pub struct Ack {
     pub wanted: RangeSet<u64>,
     /// Deltas older than this hold nothing of a minute that has yet to be saved.
     pub keep_for: Duration,
+    /// The newest run of saved minutes.
+    pub saved: Option<std::ops::Range<Epoch>>,
     /// The replica gets too little processor time, so fewer and larger alarms would help it.
     pub is_rationed: bool,
     /// For that reason it leaves these siblings' rows to them, and its alarms need have nothing of those.

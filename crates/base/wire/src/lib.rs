@@ -67,6 +67,8 @@ pub enum Message {
     Roster(bytes::Bytes),
     /// The exporters that a collector waits for. It is sent twice a second.
     Awaited(Vec<gap::Awaited>),
+    /// The minutes that a shard has told a collector are saved, which it gives back to a replica that connects.
+    WereSaved(rangemap::RangeSet<floodwall_model::Epoch>),
 
     /// The leader has sent the edges provisional filters that match this much, so the followers need not.
     FiltersSent(Vec<(ipnet::IpNet, floodwall_model::Matching)>),
@@ -111,7 +113,9 @@ impl Message {
             Self::ToController(_) => to == Controller,
             Self::FromController(_) => from == Controller,
 
-            Self::Alarm(_) | Self::Delta(_) | Self::Awaited(_) => (from, to) == (Collector, Aggregator),
+            Self::Alarm(_) | Self::Delta(_) | Self::Awaited(_) | Self::WereSaved(_) => {
+                (from, to) == (Collector, Aggregator)
+            }
             Self::Watch(_) | Self::Ack(_) => (from, to) == (Aggregator, Collector),
             Self::LookoutAlarm(..) => (from, to) == (Collector, Aggregator),
             Self::LookoutWatch(..) => (from, to) == (Aggregator, Collector),

@@ -152,7 +152,10 @@ impl<S: Socket> Driver<S> {
                     Input::Up(peer) => self.outbox.handle_up(&peer.name),
                     Input::Message(peer, Message::Ack(ack)) => {
                         self.outbox.handle_ack(&peer.name, &ack, clock.instant());
-                        self.rationed.insert(peer.name.clone(), (ack.is_rationed, ack.leaves));
+                        let is_first = self.rationed.insert(peer.name.clone(), (ack.is_rationed, ack.leaves)).is_none();
+                        if let Some(saved) = self.outbox.were_saved(&peer.name).filter(|it| is_first && it.last() != ack.saved.as_ref()) {
+                            self.uplink.env.net.send(&peer.name, &Message::WereSaved(saved.clone()));
+                        }
                         self.collector.handle_shared(&peer.name, &ack.shared);
                     }
                     Input::Plans(plans) => {

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwall_model::{Instant, NodeName, Plans, ShardId, Time};
+use floodwall_model::{Epoch, Instant, NodeName, Plans, ShardId, Time};
 use floodwall_node::Frame;
 use floodwall_wire::delta::{self, Ack, DELTA_OVERHEAD_BYTES, Incarnation};
 use rangemap::RangeSet;
@@ -32,6 +32,8 @@ const SPOOL_AFTER: Duration = Duration::from_secs(1);
 const RESEND_AFTER: Duration = Duration::from_secs(3);
 /// How much is resent to a replica before its first acknowledgement. Every collector may connect at once.
 const FIRST_CREDIT_BYTES: usize = 32 << 10;
+/// The most runs of a shard's saved minutes that are remembered.
+const SAVED_RUNS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct DeltaId {
@@ -70,6 +72,8 @@ pub(crate) struct Outbox {
     streams: BTreeMap<(ShardId, Incarnation), ShardOutbox>,
     /// How many more bytes each replica may be resent.
     credits: BTreeMap<NodeName, usize>,
+    /// The minutes that each shard has said are saved.
+    saved: BTreeMap<ShardId, RangeSet<Epoch>>,
     ledger: Ledger,
 }
 
@@ -217,9 +221,23 @@ impl Outbox {
         }
     }
 
+    pub(crate) fn were_saved(&self, replica: &str) -> Option<&RangeSet<Epoch>> {
+        self.saved.get(self.shards.get(replica)?)
+    }
+
     pub(crate) fn handle_ack(&mut self, replica: &str, ack: &Ack, now: Instant) {
         self.credits.insert(replica.into(), ack.credit_bytes);
         let Some(&shard) = self.shards.get(replica) else { return };
+        if let Some(run) = ack.saved.clone().filter(|run| !run.is_empty()) {
+            let saved = self.saved.entry(shard).or_default();
+            saved.insert(run);
+            saved
+                .first()
+                .cloned()
+                .filter(|_| saved.len() > SAVED_RUNS)
+                .into_iter()
+                .for_each(|it| saved.remove(it));
+        }
         // An earlier incarnation's stream is never acknowledged if the replica has dropped all of it.
         for (&key, stream) in self.streams.range_mut((shard, Incarnation::MIN)..=(shard, Incarnation::MAX)) {
             let Some(debt) = stream.debts.get_mut(replica) else { continue };

@@ -272,6 +272,7 @@ impl Driver {
             Input::Message(peer, Message::Awaited(awaited)) => {
                 self.replica.handle_awaited(&peer.name, awaited)
             }
+            Input::Message(_, Message::WereSaved(minutes)) => self.replica.handle_were_saved(minutes),
             Input::Message(peer, Message::Delta(delta)) => self.replica.handle_delta(&peer.name, *delta, now),
             Input::Message(peer, Message::Replica(exchange)) => {
                 self.replica.handle_sibling(&peer.name, exchange, now)

@@ -125,8 +125,9 @@ impl Replica {
         let (is_rationed, leaves) = (self.is_rationed, self.detector.left_places());
         let has_news = std::mem::replace(&mut self.has_said_rationed, is_rationed) != is_rationed;
         let acks = self.streams.take_acks(self.arbiter.shared(), credit_bytes, replays, &done, has_news, now);
-        self.outputs
-            .extend(acks.map(|(collector, ack)| Output::Ack(collector, Ack { is_rationed, leaves, ..ack })));
+        self.outputs.extend(acks.map(|(collector, ack)| {
+            Output::Ack(collector, Ack { is_rationed, leaves, saved: self.saved.last().cloned(), ..ack })
+        }));
         self.metrics.silent_collectors.set(silent.len() as i64);
         self.metrics.siblings.set(self.siblings.count_live(now.instant) as i64);
         self.metrics.windows_held.set(self.windows.ledgers.len() as i64);

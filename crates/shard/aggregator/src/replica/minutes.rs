@@ -163,6 +163,13 @@ impl Replica {
             && (self.sheds_counting(now) || self.windows.waiting_bytes(start..start + 60) > FEW_WAITING_BYTES)
     }
 
+    /// Whether a draft is what the collectors have left of a minute that was saved on disks which may now be lost.
+    fn is_remnant(&self, Draft { start, seconds, absent, .. }: &Draft) -> bool {
+        self.were_saved.contains(start)
+            && !self.saved.contains(start)
+            && (absent.is_some() || seconds.iter().any(|(second, _)| second.status != Status::Complete))
+    }
+
     /// Hands the archive each minute that has settled, and again whenever one of its windows changes.
     pub(super) fn draft_minutes(&mut self, now: Now) {
         for start in self.minutes_held().chain(self.minutes_lost(now)).collect::<Vec<_>>() {
@@ -184,7 +191,9 @@ impl Replica {
             }
             let draft = self.draft(start, now);
             self.drafted.insert(start, (version, now.instant));
-            self.outputs.push_back(Output::Minute(draft));
+            if !self.is_remnant(&draft) {
+                self.outputs.push_back(Output::Minute(draft));
+            }
             return;
         }
     }

@@ -93,6 +93,8 @@ pub struct Replica {
     drafted: BTreeMap<Epoch, (u64, Instant)>,
     /// The recent minutes that are saved.
     saved: RangeSet<Epoch>,
+    /// Those that were saved before its start, by the collectors' word.
+    were_saved: RangeSet<Epoch>,
     /// For each minute and collector, when the newest of its late records was read.
     late: BTreeMap<(Epoch, CollectorId), Time>,
     /// When a delta last came that was not new.
@@ -132,6 +134,7 @@ impl Replica {
             summed_at: now.instant,
             drafted: BTreeMap::new(),
             saved: RangeSet::new(),
+            were_saved: RangeSet::new(),
             late: BTreeMap::new(),
             resent_at: now.instant,
             started: now,

@@ -28,11 +28,17 @@ impl Replica {
         self.saved = saved;
     }
 
+    pub fn handle_were_saved(&mut self, minutes: RangeSet<Epoch>) {
+        self.were_saved.extend(minutes);
+        self.were_saved.remove(minute_of(self.started.time.epoch())..Epoch::MAX);
+    }
+
     /// The recent minutes that need no deltas: they are saved, or this shard never had them.
     pub(super) fn minutes_done(&self, now: Now) -> RangeSet<Epoch> {
         let recent = (first_horizon(now)..now.time.epoch() - 59).step_by(60);
         let foreign = recent.filter(|start| self.shard >= self.plans.at(start + 59).shards);
-        let known = self.saved.iter().chain(self.windows.skipped().iter()).cloned();
+        let known =
+            self.saved.iter().chain(self.were_saved.iter()).chain(self.windows.skipped().iter()).cloned();
         known.chain(foreign.map(|start| start..start + 60)).collect()
     }
 

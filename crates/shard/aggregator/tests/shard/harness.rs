@@ -192,6 +192,10 @@ impl Collector {
         self.sketcher.add(sample);
     }
 
+    pub(crate) fn say_saved(&self, start: Epoch) {
+        self.env.net.broadcast(REPLICAS, &Message::WereSaved(std::iter::once(start..start + 60).collect()));
+    }
+
     pub(crate) fn resend_all(&self) {
         self.send_spool(&self.sent);
     }

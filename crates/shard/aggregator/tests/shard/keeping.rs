@@ -463,3 +463,17 @@ async fn a_replica_that_refills_its_disk_never_has_a_minute_without_its_mark() {
         assert_eq!(words.pop(), Some(Reply::Saving(Saving::Superseded)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn empty_replicas_do_not_save_again_a_minute_that_a_collector_knows_was_saved() {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(75).await;
+    saved(&mut shard, start).await;
+    REPLICAS.into_iter().for_each(|name| shard.kill(name));
+    REPLICAS.into_iter().for_each(|name| wipe(&mut shard, name));
+    shard.run(2.0).await;
+    shard.collectors[0].say_saved(start);
+    shard.run(70.0).await;
+    assert_eq!(shard.ask("a", minute_of(start)).await, Reply::NotFound);
+    assert!(is_saved(&mut shard, "a", start + 60).await);
+}
