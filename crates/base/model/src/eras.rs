@@ -33,6 +33,13 @@ impl Plan {
         told.cloned().chain((!is_told).then(|| self.own_era()))
     }
 
+    /// Itself as a restore numbers it. Counts that were made under its old number can still be saved.
+    pub fn restored(&self, version: u64, from: Epoch) -> Self {
+        let mut restored = Self { version, from, ..self.clone() };
+        restored.customers.eras = Arc::new(self.eras().collect());
+        restored
+    }
+
     fn own_era(&self) -> Era {
         Era { versions: self.version..=self.version, from: self.from, shards: self.shards }
     }

@@ -289,7 +289,7 @@ impl Registry {
     pub(crate) fn begin_lineage(&mut self, at: Time) {
         let (version, revision) = (Lineage::first_number(self.version(), at), self.revision().cloned());
         let Some(plans) = &mut self.plans else { return };
-        *plans = Plans::new(Arc::new(Plan { version, from: at.epoch(), ..Plan::clone(plans.newest()) }));
+        *plans = Plans::new(Arc::new(plans.newest().restored(version, at.epoch())));
         self.edits.clear();
         if let Some(files) = revision {
             self.record(Revision { version, at, by: String::new(), route: Route::Restored, ..files });
