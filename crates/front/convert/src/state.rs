@@ -22,6 +22,7 @@ pub(crate) fn state(mut old: State) -> impl Serialize {
         first_plan: old.first_plan,
         restored_at: old.restored_at,
         drains: same::<Drains>(&old.drains),
+        repeats: Vec::<()>::new(),
     }
 }
 
