@@ -184,3 +184,34 @@ test("what would only pretend to block, or could mean two things, is refused", a
     );
   assert.deepEqual((await cluster.get(SERVER, "rules?within=198.18.0.12")).rules, []);
 });
+
+/** @param {string} address */
+async function reviewGre(address) {
+  const page = await signedIn();
+  await press(page, "Block…");
+  await page.getByLabel("Address or network").fill(address);
+  await page.getByLabel("Or only these matches").fill("gre");
+  await press(page, "Review…");
+  await see(page, /drop gre traffic/, "dialog");
+  return page;
+}
+
+test("a block is refused if the rule in its review has since been withdrawn", async () => {
+  await cluster.output("rules", "add", "198.18.6.1", "--match", "icmp");
+  const page = await reviewGre("198.18.6.1");
+  await cluster.output("rules", "withdraw", "198.18.6.1");
+  await page.locator("dialog button.danger").click();
+  await see(page, /has since been withdrawn/, "dialog");
+  await see(await reviewGre("198.18.6.1"), /will still raise only an alert until/, "dialog");
+});
+
+test("a block whose answer is lost is not made again by a second click", async () => {
+  const page = await reviewGre("198.18.6.2");
+  await page.route("**/api/v1/rules", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await page.locator("dialog button.danger").click();
+  await see(page, /did not confirm it/, "dialog");
+  await cluster.output("rules", "withdraw", "198.18.6.2");
+  await agree(page, "Block");
+  const { rules } = await cluster.get(SERVER, "rules?within=198.18.6.2");
+  assert.ok(rules.every((/** @type {Rule} */ rule) => rule.state === "withdrawing"));
+});
