@@ -481,3 +481,39 @@ async fn a_restore_that_names_no_backup_goes_on_from_the_longest_log_of_the_late
     cluster.start_from("c", first).await;
     assert_eq!(cluster.read_soon("c").await, [2]);
 }
+
+/// Each machine has a controller and a witness. The first hears nothing of the others for ten seconds. Then the second's
+/// nodes start on the disk that they had before, and the third stays away. Returns the first and the third controller.
+async fn second_machine_returns(cluster: &mut Cluster, commits_meanwhile: bool) -> [&'static str; 2] {
+    let [third, second, first] = cluster.roles().await;
+    cluster.push(third, 1).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let image = cluster.world.disk_image(second);
+    [first, WITNESSES[0]].into_iter().for_each(|name| cluster.world.isolate(name));
+    if commits_meanwhile {
+        cluster.push(third, 2).await.unwrap();
+    }
+    [second, WITNESSES[1], third, WITNESSES[2]].into_iter().for_each(|name| cluster.kill(name));
+    sleep(Duration::from_secs(10)).await;
+    cluster.world.heal();
+    cluster.start(WITNESSES[1]).await;
+    cluster.start_from(second, image).await;
+    [first, third]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_that_returns_on_an_old_copy_waits_for_the_one_that_it_committed_with() {
+    let mut cluster = Cluster::running(3).await;
+    let [first, third] = second_machine_returns(&mut cluster, true).await;
+    cluster.assert_all_wait().await;
+    cluster.start(third).await;
+    assert_eq!(cluster.read_soon(first).await, [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "does not answer")]
+async fn known_issue_a_machine_that_reboots_beside_a_dead_one_commits_again() {
+    let mut cluster = Cluster::running(3).await;
+    let [first, _] = second_machine_returns(&mut cluster, false).await;
+    assert_eq!(cluster.read_soon(first).await, [1]);
+}
