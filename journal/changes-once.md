@@ -1,0 +1,28 @@
+# A change is made once, and in its turn
+
+A change could [arrive after a later one](bugs/change-in-doubt-followed-a-later-one.md), or [be sent twice](bugs/command-made-twice.md). Either undid an acknowledged withdrawal.
+
+| option | verdict |
+| --- | --- |
+| Each change names the length of the audit log that its author saw, and is refused if that has grown. | Not built. It would mend both, but any two writers would refuse each other, and a distant one could starve. |
+| Each change has a deadline. | Not built. The later change came within half a second, which is less than a commit may take. |
+| The command line never tries again. | Not built. Every failover would fail a command. |
+| A key for each change, with its outcome in the replicated state. | Taken for repeats. It does nothing for a change that is late and was sent only once. |
+| The leader queues a passed-on change, and then asks whether it is still awaited. | Taken for late ones. It costs one round trip, and a follower that hangs just then holds up other proposals for up to 1.6 s. Automatic rules do not pass through the queue. |
+
+The key is hashed with the caller, the path and the body, so a form that is edited and sent again is a new change. Refusals are kept too, since the first try may arrive last.
+A repeat that would add a token is refused, because each try draws its own and only the first one's hash is stored.
+
+## A machine that reboots beside a dead one
+
+Three machines each have a controller and a replica. The first hears nothing from the other two for a while, and then the second returns.
+
+| what happened meanwhile | the right answer |
+| --- | --- |
+| The third died, and the second rebooted on its own disk. | The two should commit. |
+| The two were cut off together, and committed a change. Then the third died, and the second came back on a copy of its disk from before. | They must wait, or that change is lost. |
+
+The first machine's memory and the second's disk are the same in both, so the controllers wait, and floods are blocked meanwhile. `second_machine_returns` in the consensus tests stages both. The same holds for a minute that ended during the reboot, and for a power cut everywhere.
+
+The second could pledge beforehand to have no dealings with the third, as replicas do for ten seconds. A pledge that outlasts a reboot would stall commits for as long whenever the third returns just as the first fails, which breaks the same promise.
+That cost would be fair while the third is drained. It has not been built, so the case stays a known issue.
