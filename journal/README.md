@@ -125,6 +125,8 @@ the sketch. The files follow the data's path.
 - [Matches that leak](matches-that-leak.md)
 - [More failures](more-failures.md): further seeds and overloads widened the known issues.
 - [Stored files: damage, full disks and later versions](stored-files.md)
+- [One version of a saved minute](one-version.md)
+- [A change is made once, and in its turn](changes-once.md)
 - [One converter for what earlier releases stored](converter.md)
 - [A new maintainer's review](review.md)
 - [Measurements of 0.3.0](measured-0.3.0.md)

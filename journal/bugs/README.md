@@ -228,6 +228,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A rule's end and an alert's limit were told wrongly after a reload](untrue-words-on-a-rules-end.md)
 - [A withdrawal in mid-flood loses its last second's drops](withdrawal-loses-last-drops.md)
 - [The record of a rule that was withdrawn in mid-flood was short](withdrawn-rules-record-was-short.md)
+- [An ended attack record lost its sources](ended-record-lost-its-sources.md)
 
 ## Edges and their budgets
 
@@ -364,6 +365,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A short list of protocols was below the truth](top-protocols-too-low.md)
 - [Minutes that waited to be saved were lost in a restart](waiting-minutes-lost-in-a-restart.md)
 - [A window that was taken back could be copied again from a sibling](window-taken-back-is-copied-again.md)
+- [An orderly restart of every node lost up to two minutes](restart-of-every-node-lost-minutes.md)
+- [Clocks that ran ahead for seconds emptied minutes](short-clock-step-emptied-minutes.md)
 
 ## Damaged and full disks
 
@@ -413,6 +416,9 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [An upgrade from 0.3.0 turned saved idle minutes into gaps](upgrade-turned-saved-zeros-into-gaps.md)
 - [After a restore, one dead controller and one restart stopped all commits](witnesses-remember-a-lost-history.md)
 - [After an upgrade, minutes from before a customer was added were zeros](zeros-before-the-first-plan-on-record.md)
+- [A restored shard held two versions of a saved minute](two-versions-of-a-saved-minute.md)
+- [A restore deleted attack records](restore-deleted-attack-records.md)
+- [A new certificate authority ended every drain in silence](new-authority-ended-drains.md)
 
 ## Controllers, elections and provisional filters
 
@@ -437,6 +443,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A new era of terms could leave the controllers without a leader for good](new-era-stalled-the-controllers-for-good.md)
 - [A restarted controller called nodes down](restarted-controller-calls-nodes-down.md)
 - [A controller that died just after rejoining could not vote](short-life-loses-the-vote.md)
+- [A change in doubt was committed after a later one](change-in-doubt-followed-a-later-one.md)
+- [A command was made twice, and undid a colleague's](command-made-twice.md)
 
 ## Plans and the customer file
 
@@ -540,6 +548,9 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [After a restore, `suggest` learned a blocked flood](suggest-learns-a-flood-after-a-restore.md)
 - [A time of day was read as an age](time-of-day-read-as-an-age.md)
 - [`top` showed an open, empty second behind late export](top-showed-an-open-second.md)
+- [A block undid a withdrawal, or lost an order](block-undid-a-withdrawal.md)
+- [A drain hid half of a router's traffic](drain-hid-half-a-router.md)
+- [`suggest` learned from floods that had no record](suggest-learned-unrecorded-floods.md)
 
 ## Others
 
