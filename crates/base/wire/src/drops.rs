@@ -75,13 +75,22 @@ pub fn rule_mark(id: &str) -> u16 {
 pub struct Scope {
     pub classes: ClassSet,
     /// A prefix in the filter's target, less the narrower filters and rows inside it. `None` if the counter covers the whole
-    /// target.
+    /// target, and a wider prefix if it holds other addresses' packets too.
     pub cell: Option<IpNet>,
 }
 
 impl Scope {
     /// That of a counter which is posted for a target.
     pub const WHOLE: Self = Self { classes: ClassSet::ALL, cell: None };
+
+    /// That of a counter of which any part, or none, was going to a target.
+    pub fn shared(target: IpNet) -> Self {
+        Self { cell: target.supernet(), ..Self::WHOLE }
+    }
+
+    pub fn is_shared(self, target: IpNet) -> bool {
+        self.cell.is_some_and(|cell| cell.prefix_len() < target.prefix_len())
+    }
 }
 
 /// One counter's second.

@@ -32,7 +32,7 @@ pub struct Answer {
 pub(crate) struct Period {
     pub(crate) version: u64,
     /// When this controller learned of it.
-    noted_in: Epoch,
+    pub(crate) noted_in: Epoch,
     pub(crate) effect: Effect,
 }
 
@@ -69,6 +69,8 @@ pub(crate) struct Book {
     /// The same for the first of the rules whose periods are kept.
     first_began: Option<Epoch>,
     is_ruled: bool,
+    /// The version in which its rule last changed.
+    pub(crate) changed_in: u64,
     anywhere_from: Option<Epoch>,
     /// The mark of the last rule that has ended.
     ended: Option<u16>,
@@ -115,7 +117,7 @@ impl Book {
     pub(crate) fn follow(&mut self, answer: Answer, now: Epoch) -> bool {
         let Answer { version, began, anywhere_from, effect } = answer;
         let was = self.period().effect;
-        (self.is_ruled, self.anywhere_from) = (true, anywhere_from);
+        (self.is_ruled, self.anywhere_from, self.changed_in) = (true, anywhere_from, version);
         (self.began, self.first_began) =
             (Some(began), Some(self.first_began.map_or(began, |first| first.min(began))));
         if effect.hides_more_than(was) {

@@ -21,6 +21,8 @@ pub(crate) enum Place {
     InnerRow,
     /// To this target, where a wider rule's filter dropped them.
     UnderWider,
+    /// To this target or to other addresses, which share a route with it. They raise only its upper bounds.
+    Shared,
 }
 
 /// The sum of all edges' counters that cover the same packets.
@@ -77,8 +79,12 @@ impl Entry {
         sum.added += counter.added;
         sum.early += counter.early;
         sum.rate += counter.rate;
-        sum.backlog += counter.backlog;
-        sum.risen += counter.risen;
+        if place == Place::Shared {
+            sum.backlog += counter.rate;
+        } else {
+            sum.backlog += counter.backlog;
+            sum.risen += counter.risen;
+        }
         sum.counters += 1;
         if is_exported {
             sum.exported += counter.rate;

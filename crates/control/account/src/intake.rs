@@ -10,6 +10,7 @@ use ipnet::IpNet;
 use rangemap::RangeSet;
 
 use crate::book::Book;
+use crate::cells::around;
 use crate::changes::Changed;
 use crate::edges::SLACK;
 use crate::entry::Place;
@@ -85,19 +86,42 @@ impl Account {
         for dropped in &drops.filters {
             self.enter(edge, drops, dropped, is_overdue);
         }
-        for target in &drops.uncounted {
+        let heirs = Vec::from_iter(drops.uncounted.iter().flat_map(|target| self.heirs(*target, drops)));
+        for target in drops.uncounted.iter().chain(&heirs) {
             let book = self.revise(*target, epoch);
             book.entries.open(epoch).uncounted = Some(edge as u32);
             book.dropping.grow_and_insert(edge);
         }
     }
 
+    /// The rules whose floods an edge may have been stopping with a filter on a target that has no rule any more, because it had
+    /// yet to hear of them. They are the covers that replaced it, and the rules that began inside it.
+    fn heirs(&self, target: IpNet, drops: &Drops) -> Vec<IpNet> {
+        let own = self.books.get(&target);
+        if own.is_some_and(|book| book.is_ruled() || book.period().noted_in >= drops.epoch) {
+            return Vec::new();
+        }
+        let is_news = |book: &Book| book.is_ruled() && book.changed_in > drops.versions[1];
+        let wider = around(&self.wide, target)
+            .filter(|(wider, wide)| wide.hits(target) && is_news(&self.books[wider]));
+        let is_wide = target.prefix_len() < target.max_prefix_len();
+        let is_stale = is_wide && drops.epoch <= self.now - REPORTED_SECONDS;
+        let inside = self
+            .books
+            .iter()
+            .take_while(|_| is_stale)
+            .filter(|(inner, book)| target.contains(*inner) && is_news(book));
+        wider.map(|(wider, _)| wider).chain(inside.map(|(inner, _)| *inner)).collect()
+    }
+
     fn enter(&mut self, edge: usize, drops: &Drops, dropped: &Dropped, is_overdue: bool) {
         let (epoch, has_room) = (drops.epoch, self.totals < MOST_TOTALS);
+        let heirs = self.heirs(dropped.target, drops);
         let book = self.revise(dropped.target, epoch);
         // What a scrubbing centre drops may never reach a router that exports.
         let is_exported = matches!(drops.counting, Counting::Exported | Counting::OnlyExported)
-            && book.period().effect.step != Mitigation::Divert;
+            && book.period().effect.step != Mitigation::Divert
+            && !dropped.counters.iter().any(|it| it.scope.is_shared(dropped.target));
         if !is_exported {
             book.dropping.grow_and_insert(edge);
         }
@@ -108,8 +132,20 @@ impl Account {
         for counter in &dropped.counters {
             // Until its rule is known here, as after a restart, nothing says which cells are inner rows.
             let is_placed = |cell: &IpNet| book.began.is_some() || *cell == dropped.target;
-            let place = book.place_of(counter.scope.cell.filter(is_placed));
+            let place = match counter.scope.is_shared(dropped.target) {
+                true => Place::Shared,
+                false => book.place_of(counter.scope.cell.filter(is_placed)),
+            };
             book.entries.open(epoch).count(counter, place, is_exported);
+        }
+        for heir in heirs {
+            let book = self.revise(heir, epoch);
+            book.dropping.extend((!is_exported).then_some(edge));
+            book.entries.pack_before(epoch);
+            dropped
+                .counters
+                .iter()
+                .for_each(|it| book.entries.open(epoch).count(it, Place::Shared, is_exported));
         }
         for counter in &dropped.counters {
             let cells = std::iter::successors(counter.scope.cell, IpNet::supernet);

@@ -85,7 +85,8 @@ impl Second {
     /// By how much the edges' counters rose. An attack's seconds add up to all that was dropped.
     pub fn dropped(&self) -> Bounds {
         let added = self.counters().map(|it| it.added).sum();
-        Bounds { least: added, most: self.is_counted().then_some(added) }
+        let least = self.counters().filter(|it| it.place != Place::Shared).map(|it| it.added).sum();
+        Bounds { least, most: self.is_counted().then_some(added) }
     }
 
     /// The rate at which the edges dropped. A counter that was read late does not raise its lower end.
@@ -170,7 +171,7 @@ impl Second {
                 added: rate,
                 early: Volume::ZERO,
                 exported: rate.times(share),
-                backlog: Volume::ZERO,
+                backlog: if it.place == Place::Shared { rate } else { Volume::ZERO },
                 ..*it
             };
         }
@@ -238,7 +239,9 @@ impl Second {
         if self.unexported.is_some() {
             return seen.sum(classes);
         }
-        let counters = self.counters().filter(|it| it.classes.without(classes).is_empty() && is_its_own(it));
+        let counters = self.counters().filter(|it| {
+            it.classes.without(classes).is_empty() && it.place != Place::Shared && is_its_own(it)
+        });
         let covered = counters.clone().fold(ClassSet::NONE, |all, it| all | it.classes);
         let edges = counters.clone().map(|it| it.counters as usize).max().unwrap_or(0);
         let (matched, dropped) = (seen.sum(covered), Together::of(counters, |it| self.inner_rows_in(it)));

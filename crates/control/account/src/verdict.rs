@@ -5,7 +5,7 @@
 //! flood, or has never had the chance to show that it did not, stands for all of it while it is silent. Nothing else that is
 //! silent counts.
 
-use floodwall_model::{ByClass, ClassLimit, ClassSet, Epoch, Level, Limit, NodeName, Volume};
+use floodwall_model::{ByClass, ClassLimit, ClassSet, Epoch, Level, Limit, Mitigation, NodeName, Volume};
 use floodwall_wire::reading::Export;
 use ipnet::IpNet;
 
@@ -101,7 +101,9 @@ impl Case<'_> {
     /// Whether a counter holds only the addresses that the ceiling is for.
     fn owns(&self, counted: &Counted, book: &Book) -> bool {
         let is_own_row = counted.place == Place::OwnRow
-            || (counted.place == Place::Anywhere && book.inner_rows.is_empty());
+            || (counted.place == Place::Anywhere && book.inner_rows.is_empty())
+            // Whichever address they are for, the diversion is what stops them.
+            || (counted.place == Place::Shared && book.period().effect.step == Mitigation::Divert);
         is_own_row && self.ceiling.each.is_none()
     }
 
