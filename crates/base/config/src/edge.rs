@@ -68,7 +68,10 @@ impl Settings {
 
     /// Whether a flood that it diverts shows nowhere, unless the scrubbing centre's counters are posted.
     pub fn hides_diverted(&self) -> bool {
-        matches!(self, Self::Bgp(Bgp { divert: Some(divert), .. }) if !divert.exports_diverted)
+        let Self::Bgp(bgp) = self else { return false };
+        // A router that samples before it filters does so before it redirects, too.
+        let hides_redirected = bgp.redirect().is_some() && !bgp.exports_discarded;
+        bgp.divert.as_ref().map_or(hides_redirected, |divert| !divert.exports_diverted)
     }
 
     /// Whether the enforcer reads the edge's own counters.

@@ -86,8 +86,9 @@ async fn converse(
     socket2::SockRef::from(&tcp).set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_BYTES);
-    let app = TowerToHyperService::new(app);
-    let service = service_fn(|request: Request<Incoming>| {
+    let (app, from) = (TowerToHyperService::new(app), tcp.peer_addr()?);
+    let service = service_fn(|mut request: Request<Incoming>| {
+        request.extensions_mut().insert(from);
         let (needs_token, answer, proof) =
             (request.uri().path().starts_with("/api/"), app.call(request), &proof);
         async move {

@@ -66,14 +66,24 @@ impl Guard {
         let is_forced = filter.manual.as_ref().is_some_and(|manual| manual.step == filter.mitigation);
         let is_accepted = (is_forced
             || terms(row).escalation.threshold(filter.mitigation) != Threshold::Never)
-            && !(filter.mitigation == Mitigation::Divert && self.diverted(target, &except).is_empty());
+            && !(filter.mitigation == Mitigation::Divert
+                && !is_forced
+                && self.consenting(target, &except).is_empty());
         let mitigation = if is_accepted { filter.mitigation } else { Mitigation::Filter };
         let is_changed = except != filter.except || mitigation != filter.mitigation;
         Ok(is_changed.then(|| Filter { except, mitigation, ..filter.clone() }))
     }
 
-    /// The pieces of a target that a diversion takes. The rows inside that have not opted in are only filtered.
-    pub fn diverted(&self, target: IpNet, spared: &[IpNet]) -> Vec<IpNet> {
+    /// The pieces of a target that its diversion takes. Unless an admin has forced that, the rows inside that have not opted in
+    /// are only filtered.
+    pub fn diverted(&self, filter: &Filter) -> Vec<IpNet> {
+        match &filter.manual {
+            Some(forced) if forced.step == Mitigation::Divert => remainder(filter.target, &filter.except),
+            _ => self.consenting(filter.target, &filter.except),
+        }
+    }
+
+    fn consenting(&self, target: IpNet, spared: &[IpNet]) -> Vec<IpNet> {
         let rows = self.rows_at(target).1.filter(|row| !self.terms[row.terms as usize].is_diverted());
         remainder(target, &outermost(rows.map(|row| row.prefix).chain(spared.iter().copied())))
     }

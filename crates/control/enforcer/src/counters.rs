@@ -1,14 +1,15 @@
 //! What an edge has dropped: each filter's running total, and each second's report, which is kept for sending again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Epoch, Filter, Instant, Time, Volume};
-use floodwall_wire::drops::{Dropped, Drops, KEPT_SECONDS, Scope, Total, rule_mark};
+use floodwall_model::{ClassSet, Epoch, Filter, Instant, Mitigation, Time, Volume};
+use floodwall_wire::drops::{Counter, Dropped, Drops, KEPT_SECONDS, Scope, Total, rule_mark};
 use ipnet::IpNet;
 use rangemap::RangeSet;
 
 use crate::meter::Meter;
+use crate::pollers::Source;
 
 /// The reports that are kept take no more than this. That is a minute of 1,500 filters which all drop something.
 const KEPT_BYTES: usize = 4 << 20;
@@ -24,7 +25,10 @@ pub(crate) struct Tally {
     /// What it has stopped since the last report.
     stopped: ClassSet,
     total: Total,
-    meters: Vec<(Scope, Meter)>,
+    /// In order.
+    meters: Vec<((Scope, Source), Meter)>,
+    /// Those that have reported any of its drops.
+    carriers: BTreeSet<Source>,
     /// The last second at whose end the edge had it.
     held_in: Epoch,
 }
@@ -55,6 +59,7 @@ impl Counters {
             stopped: ClassSet::NONE,
             total,
             meters: Vec::new(),
+            carriers: BTreeSet::new(),
             held_in: now,
         };
         let tally = self.tallies.entry((filter.target, total.rule)).or_insert_with(new);
@@ -67,6 +72,7 @@ impl Counters {
     pub(crate) fn add(
         &mut self,
         (target, scope, dropped): (IpNet, Scope, Volume),
+        source: Source,
         held: Option<(&Arc<Filter>, Time)>,
         (now, instant): (Time, Instant),
     ) -> bool {
@@ -75,15 +81,26 @@ impl Counters {
             None => self.tallies.range_mut((target, 0)..=(target, u16::MAX)).next().map(|(_, tally)| tally),
         };
         let Some(tally) = tally else { return false };
-        let place = tally.meters.iter().position(|(known, _)| *known == scope).unwrap_or_else(|| {
-            tally.meters.push((scope, Meter::default()));
-            tally.meters.len() - 1
-        });
+        let place =
+            tally.meters.binary_search_by_key(&(scope, source), |(key, _)| *key).unwrap_or_else(|place| {
+                tally.meters.insert(place, ((scope, source), Meter::new(source.may_be_several)));
+                place
+            });
+        tally.carriers.extend((dropped != Volume::ZERO).then_some(source));
         let installed = Instant(instant.0 - held.map_or(0, |(_, at)| now.ms_since(at)) * 1000);
         tally.meters[place].1.add(dropped, installed, instant);
-        (tally.total.volume, tally.stopped) =
-            (tally.total.volume + dropped, tally.stopped | tally.may_stop());
+        tally.stopped = tally.stopped | tally.may_stop();
+        // A diversion's route is its rule's, whoever else it takes along.
+        if !scope.is_shared(target) || tally.filter.step() == Mitigation::Divert {
+            tally.total.volume += dropped;
+        }
         true
+    }
+
+    pub(crate) fn has_carried(&self, filter: &Filter, source: Source) -> bool {
+        self.tallies
+            .get(&(filter.target, rule_mark(&filter.rule_id)))
+            .is_some_and(|it| it.carriers.contains(&source))
     }
 
     /// What a filter has dropped since the enforcer started.
@@ -115,10 +132,12 @@ impl Counters {
         self.tallies.retain(|_, tally| {
             let may_stop = tally.may_stop();
             let stopped = std::mem::replace(&mut tally.stopped, may_stop);
-            let mut counters = (tally.meters.iter_mut())
-                .filter_map(|(scope, meter)| {
-                    meter.take(Scope { classes: scope.classes & stopped, ..*scope }, now)
+            let each = tally.meters.chunk_by_mut(|one, next| one.0.0 == next.0.0);
+            let mut counters = each
+                .filter_map(|meters| {
+                    meters.iter_mut().filter_map(|((scope, _), it)| it.take(*scope, now)).reduce(joined)
                 })
+                .map(|it| Counter { scope: Scope { classes: it.scope.classes & stopped, ..it.scope }, ..it })
                 .peekable();
             if counters.peek().is_some() {
                 let (filter, is_provisional) = if is_held(&tally.filter) {
@@ -170,5 +189,17 @@ impl Counters {
             size - bytes.len() < RESENT_BYTES
         });
         first.map(|bytes| postcard::from_bytes(bytes).expect("it was packed here")).collect()
+    }
+}
+
+/// Two pollers' counters as one. Their busiest spans differ, so only the larger of their rises is sure.
+fn joined(one: Counter, other: Counter) -> Counter {
+    Counter {
+        scope: one.scope,
+        added: one.added + other.added,
+        early: one.early + other.early,
+        rate: one.rate + other.rate,
+        backlog: one.backlog + other.backlog + one.risen.zip(other.risen, u64::min),
+        risen: one.risen.larger(other.risen),
     }
 }

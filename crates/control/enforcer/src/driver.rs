@@ -187,7 +187,9 @@ impl Driver {
             }
             Input::Message(peer, Message::Rules(update)) => self.handle_rules(&peer.name, update),
             Input::Message(_, Message::FromController(FromController::Farewell(_)))
-                if self.wanted.version() != Some(0) || self.wanted.committed().len() > 0 =>
+                if self.wanted.authority() != Authority::Current
+                    || self.wanted.version() != Some(0)
+                    || self.wanted.committed().len() > 0 =>
             {
                 tracing::warn!("this enforcer has been retired, and clears its edge");
                 self.wanted.handle_retirement();
@@ -236,6 +238,7 @@ impl Driver {
         metrics.filters.set(filters as i64);
         metrics.provisional.set(self.wanted.provisional_count() as i64);
         metrics.refused.set(refused.len() as i64);
+        metrics.routes.set(installed.routes as i64);
         metrics.failing.set(installed.failure.is_some().into());
         let has_caught_up = self.wanted.authority() > Authority::Saved && installed.version().is_some();
         env.monitor.set_ready(has_caught_up && installed.failure.is_none());

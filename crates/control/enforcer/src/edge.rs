@@ -86,6 +86,11 @@ trait Edge {
         None
     }
 
+    /// The destinations of the routes that divert.
+    fn diversions(&self, _: &Filters, _: Terms<'_>) -> BTreeSet<IpNet> {
+        BTreeSet::new()
+    }
+
     /// Fails if the edge took the filters, and can give effect to none.
     fn check(&self) -> Result<(), EdgeError> {
         Ok(())
@@ -356,11 +361,16 @@ impl Keeper {
             .map(|it| it.target)
             .collect();
         installed.handle_carried(carried, now);
+        installed.diversions = edge.diversions(filters, terms);
 
         let why = "this edge has no `flowspec`, and the rule is not diverted or blackholed";
         // An operator's diversion asks nothing of an edge that cannot divert.
         let unmet = self.beyond.values().filter(|filter| !filter.touched().is_empty());
         lacks.extend(unmet.map(|filter| (filter.target, Lack { why: why.into(), carried: None })));
+        let why = "it only orders a step, which no row in its target has opted in to or no edge can take";
+        let void =
+            self.beyond.values().filter(|it| it.touched().is_empty() && it.step() == Mitigation::Filter);
+        lacks.extend(void.map(|filter| (filter.target, Lack { why: why.into(), carried: None })));
         let part = |it: &Filter| Part { target: it.target, classes: it.touched(), except: it.except.clone() };
         let short = edge.routes().filter(|(needed, allowed)| needed > allowed);
         installed.handle_shortfall(lacks.first_key_value().map(|(first, Lack { why, .. })| Shortfall {
@@ -369,6 +379,7 @@ impl Keeper {
             trouble: format!("lacks {first} (1 of {}): {why}", lacks.len()),
             room_for: short.map(|(needed, allowed)| (order.rules * allowed / needed) as u32),
         }));
+        installed.routes = edge.routes().map_or(0, |(needed, _)| needed);
         installed.free_routes = edge.routes().map(|(needed, allowed)| allowed.saturating_sub(needed) as u32);
     }
 

@@ -1,5 +1,6 @@
 //! The edge as seen from outside the node's event loop: by its HTTP API, or by a simulation.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use axum::body::Bytes;
@@ -7,7 +8,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use floodwall_model::{Action, Class, Filter, JsonMatch, Mitigation, Protocol, RuleId, Time, Volume};
 use floodwall_node::Clock;
 use floodwall_wire::drops::Scope;
@@ -18,6 +19,7 @@ use serde_json::json;
 use crate::edge::effect;
 use crate::installed::Installed;
 use crate::metrics::Metrics;
+use crate::pollers::{MOST_POLLERS, Of, Poller, Source};
 
 /// A handle on what an enforcer's edge holds.
 #[derive(Clone)]
@@ -53,14 +55,12 @@ impl Handle {
 
     /// Takes what filters have dropped since their last reports. Returns how many of the targets have one.
     pub fn add_drops(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> usize {
-        self.installed().posted_at = Some(self.clock.instant());
-        self.count_posted(drops)
+        self.count_posted((Of::Routers, Poller::Unnamed(None)), drops).unwrap_or(0)
     }
 
     /// The same for what the scrubbing centre has dropped of diverted traffic.
     pub fn add_scrubbed(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> usize {
-        self.installed().scrubber_posted_at = Some(self.clock.instant());
-        self.count_posted(drops)
+        self.count_posted((Of::Scrubber, Poller::Unnamed(None)), drops).unwrap_or(0)
     }
 
     /// Has a simulated edge play one that can neither count nor export its drops.
@@ -73,36 +73,32 @@ impl Handle {
         self.installed().plays_exporting = true;
     }
 
-    fn count_posted(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> usize {
-        self.count_drops(
-            self.by_filter(drops).into_iter().map(|(target, dropped)| (target, Scope::WHOLE, dropped)),
-        )
-    }
-
-    /// Routers count by route, so drops may be posted for one of the pieces that a target was cut into.
-    fn by_filter(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> Vec<(IpNet, Volume)> {
-        let Installed { entries, binding, .. } = &*self.installed();
-        if binding.settings.device().is_none() {
-            return drops.into_iter().collect();
-        }
-        let target = |posted: IpNet| {
-            let is_cut_there = |filter: &Filter| {
-                let mut holes = filter.except.iter();
-                holes.clone().all(|hole| !hole.contains(&posted))
-                    && (filter.step() == Mitigation::Divert
-                        || posted.supernet().is_some_and(|pair| holes.any(|hole| pair.contains(hole))))
-            };
-            let mut around = std::iter::successors(Some(posted), IpNet::supernet);
-            around
-                .find(|it| entries.get(it).is_some_and(|entry| *it == posted || is_cut_there(&entry.filter)))
-        };
-        drops.into_iter().map(|(posted, dropped)| (target(posted).unwrap_or(posted), dropped)).collect()
+    /// `None` if the edge has too many pollers.
+    fn count_posted(
+        &self,
+        (of, poller): (Of, Poller),
+        drops: impl IntoIterator<Item = (IpNet, Volume)>,
+    ) -> Option<usize> {
+        let (mut installed, now, instant) = (self.installed(), self.clock.now(), self.clock.instant());
+        let poller = if installed.binding.settings.device().is_none() { Poller::Edge } else { poller };
+        let source = installed.pollers.handle_post((of, poller), instant)?;
+        let known = drops.into_iter().filter(|&(posted, dropped)| {
+            let counters = installed.counters_for(of, posted).into_iter();
+            counters
+                .filter(|&(target, scope)| {
+                    installed.handle_drops((target, scope, dropped), source, now, instant)
+                })
+                .count()
+                > 0
+        });
+        Some(known.inspect(|(_, dropped)| self.metrics.count_drops(*dropped)).count())
     }
 
     /// Takes the rises in a back end's own counters, each of which covers a part of its filter.
     pub fn count_drops(&self, drops: impl IntoIterator<Item = (IpNet, Scope, Volume)>) -> usize {
         let (mut installed, now, instant) = (self.installed(), self.clock.now(), self.clock.instant());
-        let known = drops.into_iter().filter(|rise| installed.handle_drops(*rise, now, instant));
+        let known =
+            drops.into_iter().filter(|rise| installed.handle_drops(*rise, Source::default(), now, instant));
         known.inspect(|(.., dropped)| self.metrics.count_drops(*dropped)).count()
     }
 
@@ -174,6 +170,8 @@ struct DropsBody {
     /// They are the scrubbing centre's counters, and not the routers'.
     #[serde(default)]
     scrubber: bool,
+    /// Tells apart the programs that post from one address.
+    poller: Option<String>,
 }
 
 /// Scripts work amounts out as a rate times an interval, so they need not be whole.
@@ -184,14 +182,14 @@ struct DropBody {
     bytes: f64,
 }
 
-async fn drops(State(handle): State<Handle>, body: Bytes) -> Response {
+async fn drops(State(handle): State<Handle>, from: Option<Extension<SocketAddr>>, body: Bytes) -> Response {
     let refuse =
         |status: StatusCode, error: String| (status, Json(json!({ "error": error }))).into_response();
     // Reports from outside would count twice.
     if handle.installed().binding.settings.has_counters() {
         return refuse(StatusCode::CONFLICT, "this edge reads its own drop counters".into());
     }
-    let DropsBody { drops, scrubber } = match serde_json::from_slice(&body) {
+    let DropsBody { drops, scrubber, poller } = match serde_json::from_slice(&body) {
         Ok(body) => body,
         Err(error) => return refuse(StatusCode::BAD_REQUEST, error.to_string()),
     };
@@ -205,6 +203,14 @@ async fn drops(State(handle): State<Handle>, body: Bytes) -> Response {
             .or_else(|_| drop.target.parse::<std::net::IpAddr>().map(IpNet::from));
         Some((target.ok()?.trunc(), Volume { packets: drop.packets as u64, bytes: drop.bytes as u64 }))
     });
-    let counted = if scrubber { handle.add_scrubbed(known) } else { handle.add_drops(known) };
+    let poller = poller.map_or(Poller::Unnamed(from.map(|from| from.ip())), Poller::Named);
+    let Some(counted) =
+        handle.count_posted((if scrubber { Of::Scrubber } else { Of::Routers }, poller), known)
+    else {
+        return refuse(
+            StatusCode::CONFLICT,
+            format!("{MOST_POLLERS} other pollers have posted in the last ten minutes"),
+        );
+    };
     Json(json!({ "counted": counted, "ignored": drops.len() - counted })).into_response()
 }

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use floodwall_config::edge::Settings;
 use floodwall_model::{Filter, Instant, Mitigation, Time, Volume};
@@ -12,10 +11,8 @@ use ipnet::IpNet;
 
 use crate::binding::Binding;
 use crate::counters::Counters;
+use crate::pollers::{Of, POSTED_WITHIN, Pollers, Source};
 use crate::wanted::{Filters, Wanted};
-
-/// Counters that are posted from outside cover a second if a report came within this long of its end.
-const POSTED_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(crate) struct Entry {
@@ -50,9 +47,9 @@ pub(crate) struct Installed {
     /// How many of them were installed since the last report.
     unreported: usize,
     pub(crate) binding: Binding,
-    /// When the routers' counters were last posted, and the scrubbing centre's.
-    pub(crate) posted_at: Option<Instant>,
-    pub(crate) scrubber_posted_at: Option<Instant>,
+    pub(crate) pollers: Pollers,
+    /// The destinations of the routes that divert.
+    pub(crate) diversions: BTreeSet<IpNet>,
     /// Why the edge cannot be set or read. While it cannot, its drops are unknown.
     pub(crate) failure: Option<String>,
     pub(crate) shortfall: Option<Shortfall>,
@@ -61,6 +58,8 @@ pub(crate) struct Installed {
     pub(crate) has_answered: bool,
     /// How many more routes ordinary floods may take, if the edge counts routes.
     pub(crate) free_routes: Option<u32>,
+    /// How many the filters need.
+    pub(crate) routes: usize,
     /// As in [`EdgeReport`].
     pub(crate) coarse: Vec<IpNet>,
     pub(crate) counters: Counters,
@@ -144,9 +143,80 @@ impl Installed {
     }
 
     /// Returns whether the edge has a filter on the target, or had one a moment ago.
-    pub(crate) fn handle_drops(&mut self, rise: (IpNet, Scope, Volume), now: Time, instant: Instant) -> bool {
+    pub(crate) fn handle_drops(
+        &mut self,
+        rise: (IpNet, Scope, Volume),
+        source: Source,
+        now: Time,
+        instant: Instant,
+    ) -> bool {
         let held = self.entries.get(&rise.0).map(|entry| (&entry.filter, entry.installed_at));
-        self.counters.add(rise, held, (now, instant))
+        self.counters.add(rise, source, held, (now, instant))
+    }
+
+    /// The filters' counters that drops which are posted for a prefix belong in. Routers count by route, so it may be one of the
+    /// pieces that a target was cut into, or a diversion's route around several targets.
+    pub(crate) fn counters_for(&self, of: Of, posted: IpNet) -> Vec<(IpNet, Scope)> {
+        let is_cut_there = |filter: &Filter| {
+            let mut holes = filter.except.iter();
+            self.binding.settings.device().is_some()
+                && holes.clone().all(|hole| !hole.contains(&posted))
+                && (filter.step() == Mitigation::Divert
+                    || posted.supernet().is_some_and(|pair| holes.any(|hole| pair.contains(hole))))
+        };
+        let around =
+            std::iter::successors(Some(posted), IpNet::supernet).filter_map(|it| self.entries.get(&it));
+        let mut around = around.map(|entry| &entry.filter);
+        if of == Of::Scrubber && self.diversions.contains(&posted) {
+            let owner = around.find(|it| it.step() == Mitigation::Divert).map(|it| it.target);
+            let scope = |target| if Some(target) == owner { Scope::WHOLE } else { Scope::shared(target) };
+            return self.sharing(posted).map(|target| (target, scope(target))).collect();
+        }
+        let owner = around.find(|it| it.target == posted || is_cut_there(it));
+        // A wider filter has routes there too if it was cut alike, or if they are repeated ahead of a more lenient one.
+        let leniency = owner.map_or(0, |it| {
+            if it.step() == Mitigation::Divert { u64::MAX } else { it.actions()[1].allowed_bps() }
+        });
+        let is_repeated = |it: &Filter| {
+            self.binding.settings.device().is_some()
+                && it.actions()[0].allowed_bps() < leniency
+                && it.except.iter().all(|hole| !hole.contains(&posted))
+        };
+        let wider = around
+            .filter(|it| is_cut_there(it) || is_repeated(it))
+            .map(|it| (it.target, Scope::shared(it.target)));
+        wider.chain([(owner.map_or(posted, |it| it.target), Scope::WHOLE)]).collect()
+    }
+
+    /// The targets of the filters whose traffic a diversion's route takes, wholly or in part. What goes to a diverted target is
+    /// no wider rule's, and a blackhole inside it is the longer route.
+    pub(crate) fn sharing(&self, route: IpNet) -> impl Iterator<Item = IpNet> {
+        let is_blackholed =
+            |it: &Filter| it.step() == Mitigation::Blackhole && self.binding.settings.abilities().blackhole;
+        let inside = self.entries.range(route..).take_while(move |(target, _)| route.contains(*target));
+        let inside =
+            inside.filter(move |(_, entry)| !is_blackholed(&entry.filter)).map(|(target, _)| *target);
+        let around = Vec::from_iter(
+            std::iter::successors(Some(route), IpNet::supernet).filter_map(|it| self.entries.get(&it)),
+        );
+        let owner = around.iter().position(|entry| entry.filter.step() == Mitigation::Divert);
+        let around = around.into_iter().take(owner.map_or(usize::MAX, |place| place + 1));
+        inside.chain(around.map(|entry| entry.filter.target).filter(move |it| *it != route))
+    }
+
+    /// Says of a filter, at some time, whether its drops may have gone unposted. A missing poller stands for all of them, unless
+    /// it has shown that it has none.
+    fn lacks_posts(&self, of: Of, instant: Instant) -> impl Fn(&Entry, Time) -> bool {
+        let (is_heard, missing) = (self.pollers.is_any_heard(of, instant), self.pollers.missing(of, instant));
+        move |entry, now| {
+            !is_heard
+                || missing.iter().any(|(source, silence)| {
+                    let has_met_it = silence.is_some_and(|it| {
+                        now.ms_since(entry.installed_at) > (it + POSTED_WITHIN).as_millis() as i64
+                    });
+                    !has_met_it || self.counters.has_carried(&entry.filter, *source)
+                })
+        }
     }
 
     pub(crate) fn has_news(&self) -> bool {
@@ -199,11 +269,20 @@ impl Installed {
 
     /// Whatever the edge drops for a rule, under whatever target, counts for that rule or is listed as uncounted.
     fn drops(&mut self, second: Drops, instant: Instant, wanted: &Wanted) -> Drops {
-        let is_old = |posted_at: Option<Instant>| posted_at.is_none_or(|at| instant - at > POSTED_WITHIN);
-        let hides_drops = (self.binding.settings.hides_drops() || self.plays_blind) && is_old(self.posted_at);
-        let hides_diverted = self.binding.settings.hides_diverted() && is_old(self.scrubber_posted_at);
-        let is_hidden =
-            |it: &&Entry| hides_drops || (hides_diverted && it.filter.step() == Mitigation::Divert);
+        self.pollers.handle_time(instant);
+        let (hides_drops, hides_diverted) =
+            (self.binding.settings.hides_drops() || self.plays_blind, self.binding.settings.hides_diverted());
+        let (lacks_routers, lacks_scrubber) =
+            (self.lacks_posts(Of::Routers, instant), self.lacks_posts(Of::Scrubber, instant));
+        let taken_along: BTreeSet<_> =
+            self.diversions.iter().flat_map(|route| self.sharing(*route)).collect();
+        let end = Time::start_of(second.epoch + 1);
+        let is_hidden = move |it: &&Entry| {
+            let is_diverted =
+                it.filter.step() == Mitigation::Divert || taken_along.contains(&it.filter.target);
+            (hides_drops && lacks_routers(it, end))
+                || (hides_diverted && is_diverted && lacks_scrubber(it, end))
+        };
         let rule = |entry: &Entry| wanted.rule_of(&entry.filter).0.target;
         let uncounted: BTreeSet<_> = self.entries.values().filter(is_hidden).map(rule).collect();
 
@@ -211,8 +290,9 @@ impl Installed {
             self.entries.get(&filter.target).is_some_and(|it| it.filter.rule_id == filter.rule_id)
         };
         let filters = self.counters.take((second.epoch, instant), is_held, |held| wanted.rule_of(held));
-        let is_only_exported =
-            (second.counting == Counting::Exported && is_old(self.posted_at)) || self.plays_exporting;
+        let is_only_exported = (second.counting == Counting::Exported
+            && !self.pollers.is_any_heard(Of::Routers, instant))
+            || self.plays_exporting;
         let counting = if is_only_exported { Counting::OnlyExported } else { second.counting };
         let drops = Drops { filters, counting, uncounted: uncounted.into_iter().collect(), ..second };
         self.counters.keep(&drops);

@@ -11,6 +11,7 @@ mod handle;
 mod installed;
 mod meter;
 mod metrics;
+mod pollers;
 mod provisional;
 mod store;
 mod wanted;

@@ -8,6 +8,10 @@
 //!
 //! A report after a silence is either a pulse or the backlog of a stall. It is loud as a pulse would be, but all that
 //! is above its mean since the report before is marked, so that it does not pass for the flood's size.
+//!
+//! Reports that may be several pollers' can each reach back past the one before. So one that is far larger than those before
+//! it is spread back to the last of its kind, over a second at most. And of their rate, only so much is sure as holds however
+//! many pollers there are: the slowest pace in the span, or the mean of a longer time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,15 +25,23 @@ const TOGETHER: Duration = Duration::from_millis(50);
 const SILENCE: Duration = Duration::from_secs(2);
 /// Reports that are further apart than this leave seconds with none.
 const SLOW_US: i64 = 1_100_000;
+/// Several pollers' reports are kept for this long. None of them is taken to reach back further than the second figure.
+const HISTORY_US: i64 = 20 * SECOND_US;
+const LONGEST_TURN_US: i64 = 1_500_000;
+/// A report is of another kind than one that has under a part in so many of its drops.
+const ALIKE_WITHIN: i64 = 4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Meter {
-    /// The reports that reach into the last second: 21 at most.
+    may_be_several: bool,
+    /// The reports that reach into the last second, or else all of the history. A second has 21 at most.
     reports: VecDeque<Report>,
     rate: Volume,
     /// The same without backlogs.
     sure_rate: Volume,
-    /// What that was in the second before.
+    /// The most that every report of one span has kept up.
+    even_rate: Volume,
+    /// What was sure in the second before.
     sure_before: Volume,
     added: Volume,
     /// When the first of that was reported, and how much it was.
@@ -62,6 +74,10 @@ fn part(volume: Volume, micros: i64, of_micros: i64) -> Volume {
 }
 
 impl Meter {
+    pub(crate) fn new(may_be_several: bool) -> Self {
+        Self { may_be_several, ..Self::default() }
+    }
+
     /// `installed` is when the edge got the filter.
     pub(crate) fn add(&mut self, dropped: Volume, installed: Instant, now: Instant) {
         self.added += dropped;
@@ -81,26 +97,57 @@ impl Meter {
                     first.from = Instant(first.to.0 - (now.0 - from.0));
                 }
                 self.reports.push_back(Report { from, to: now, is_first, since, dropped });
-                self.reports.retain(|report| report.to > second_ago);
+                let horizon = if self.may_be_several { Instant(now.0 - HISTORY_US) } else { second_ago };
+                while self.reports.pop_front_if(|report| report.to <= horizon).is_some() {}
             }
         }
+        let overlaps = self.may_be_several && self.spread_to_its_kind();
+        let recent = self.reports.range(self.reports.partition_point(|report| report.to <= second_ago)..);
         // Of reports that come once a second, every other one reaches into the last second by a hair.
-        let reaching = || self.reports.iter().filter(|report| report.to - second_ago >= TOGETHER);
+        let reaching = || recent.clone().filter(|report| report.to - second_ago >= TOGETHER);
         let Some((first, last)) = reaching().next().zip(self.reports.back()) else { return };
         let start = last.to.0 - SECOND_US;
-        let span: Volume = self.reports.iter().map(|it| it.during(it.to.0 - it.from.0.max(start))).sum();
-        let rate = span.zip(last.during(SECOND_US), u64::min);
+        let span: Volume = recent.clone().map(|it| it.during(it.to.0 - it.from.0.max(start))).sum();
+        let rate = if overlaps { span } else { span.zip(last.during(SECOND_US), u64::min) };
+        let slowest = reaching().fold(rate, |least, it| least.zip(it.during(SECOND_US), u64::min));
+        self.even_rate = self.even_rate.larger(slowest);
         let covered = (last.to.0 - first.since.0).max(SECOND_US);
         let mean = part(reaching().map(|report| report.dropped).sum(), SECOND_US, covered);
         self.rate = self.rate.zip(rate, u64::max);
         self.sure_rate = self.sure_rate.zip(rate.zip(mean, u64::min), u64::max);
     }
 
+    /// Returns whether the last report now reaches back past the one before it.
+    fn spread_to_its_kind(&mut self) -> bool {
+        let mut reports = self.reports.iter_mut().rev();
+        let Some(last) = reports.next().filter(|last| !last.is_first) else { return false };
+        let least = part(last.dropped, 1, ALIKE_WITHIN);
+        let alike = reports.take_while(|it| last.to - it.to < SILENCE).find(|it| least.within(it.dropped));
+        last.from = last.since.min(alike.map_or(last.since, |it| it.to.max(Instant(last.to.0 - SECOND_US))));
+        last.from < last.since
+    }
+
+    /// The least that some second up to now has had, whoever made the reports. The largest may be a backlog, and is left out.
+    fn lasting_rate(&self) -> Volume {
+        let (mut sum, mut largest, mut most) = (Volume::ZERO, Volume::ZERO, Volume::ZERO);
+        for report in self.reports.iter().rev() {
+            (sum, largest) = (sum + report.dropped, largest.larger(report.dropped));
+            let length = self.reports[self.reports.len() - 1].to.0 - report.to.0 + LONGEST_TURN_US;
+            most = most.larger(part(sum.less(largest), SECOND_US, length));
+        }
+        most
+    }
+
     /// The highest rate and the amount dropped since the last call, if anything was dropped. Between slow reports the
     /// last one's pace stands, or two edges that report in turn would never add up.
     pub(crate) fn take(&mut self, scope: Scope, now: Instant) -> Option<Counter> {
-        let [mut rate, mut sure, added] =
-            [&mut self.rate, &mut self.sure_rate, &mut self.added].map(std::mem::take);
+        let [mut rate, mut sure, even, added] =
+            [&mut self.rate, &mut self.sure_rate, &mut self.even_rate, &mut self.added].map(std::mem::take);
+        let mut early = self.early.take().map_or(Volume::ZERO, |(_, early)| early);
+        if self.may_be_several {
+            sure = sure.zip(even.larger(self.lasting_rate()), u64::min);
+            early = early.larger(added.less(sure));
+        }
         if let Some(last) = self.reports.back()
             && added == Volume::ZERO
             && !last.is_first
@@ -111,7 +158,6 @@ impl Meter {
         }
         let backlog = rate.zip(sure, u64::saturating_sub);
         let risen = sure.less(std::mem::replace(&mut self.sure_before, sure));
-        let early = self.early.take().map_or(Volume::ZERO, |(_, early)| early);
         (added + rate != Volume::ZERO).then_some(Counter { scope, rate, backlog, risen, added, early })
     }
 }
@@ -201,6 +247,39 @@ mod tests {
     fn reports_from_several_routers_at_once_add_up_once() {
         let rounds = (0..3).flat_map(|second| (0..4).map(move |router| (second * 1000 + router, 100)));
         assert_eq!(peak(&mut Meter::default(), rounds), 400);
+    }
+
+    /// Each second's counter, if unnamed pollers post these shares of 1,000 packets a millisecond.
+    fn by_pollers(shares: &[u64], jitter_ms: u64) -> Vec<Counter> {
+        let (mut meter, mut last, mut seconds) = (Meter::new(true), vec![0; shares.len()], Vec::new());
+        for (ms, poller) in crate::pollers::tests::turns(shares.len() as i64, 600, jitter_ms) {
+            while (seconds.len() as i64) < ms / 1000 {
+                seconds.push(meter.take(Scope::WHOLE, Instant(ms / 1000 * SECOND_US)));
+            }
+            let packets =
+                shares[poller as usize] * (ms - std::mem::replace(&mut last[poller as usize], ms)) as u64;
+            meter.add(Volume { packets, bytes: 0 }, Instant(0), Instant(ms * 1000));
+        }
+        seconds.into_iter().flatten().collect()
+    }
+
+    const MOSTLY_ONE: [u64; 8] = [860, 20, 20, 20, 20, 20, 20, 20];
+
+    #[test]
+    fn what_is_sure_of_several_unnamed_pollers_drops_is_near_the_truth_and_hardly_above_it() {
+        for shares in [&MOSTLY_ONE[..], &[125; 8], &[500; 2], &[600, 300, 100], &[25; 40], &[1000]] {
+            for (second, it) in by_pollers(shares, 300).into_iter().enumerate() {
+                let (sure, least) = (it.rate.less(it.backlog).packets, if second < 20 { 0 } else { 700_000 });
+                assert!((least..1_150_000).contains(&sure), "{sure} in second {second} of {shares:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn one_busy_poller_among_several_unnamed_ones_does_not_double_the_rate() {
+        for it in &by_pollers(&MOSTLY_ONE, 150)[3..] {
+            assert!((950_000..1_300_000).contains(&it.rate.packets), "{it:?}");
+        }
     }
 
     #[test]

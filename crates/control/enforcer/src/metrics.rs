@@ -11,6 +11,7 @@ pub(crate) struct Metrics {
     pub(crate) provisional: Gauge,
     pub(crate) refused: Gauge,
     pub(crate) failing: Gauge,
+    pub(crate) routes: Gauge,
     pub(crate) save_failures: Counter,
     dropped_packets: Counter,
     dropped_bytes: Counter,
@@ -24,6 +25,7 @@ impl Metrics {
             ("edge_provisional_filters", "Filters installed ahead of their commit", &metrics.provisional),
             ("edge_refused_filters", "Filters that the enforcer's own check forbids", &metrics.refused),
             ("edge_failing", "Whether the edge cannot be set or read", &metrics.failing),
+            ("edge_routes", "FlowSpec routes that the filters need of the budget", &metrics.routes),
         ] {
             monitor.register(name, help, gauge.clone());
         }

@@ -1,7 +1,7 @@
 //! FlowSpec, diversion and blackhole routes, announced through a GoBGP daemon on this machine.
 //!
 //! `room` and `narrowing` choose what fits, `flows`, `routes` and `cuts` make the routes, `pace` holds back those that no
-//! block needs, `changes` leads to them within the budget, and `delivery` says which the routers were sent.
+//! block needs, `changes` leads to them within the budget, and `delivery` and `exports` say which the routers were sent.
 //!
 //! GoBGP forgets injected routes when it restarts, and others may inject routes too. Ours carry a path
 //! identifier of their own, so a listing tells which are ours without any memory, and a foreign route for
@@ -11,10 +11,12 @@ mod attributes;
 mod changes;
 mod cuts;
 mod delivery;
+mod exports;
 mod flows;
 mod gobgp;
 mod narrowing;
 mod nlri;
+mod overlaps;
 mod pace;
 mod room;
 mod routes;
@@ -33,8 +35,10 @@ use tokio::time::Instant;
 
 use self::changes::Change;
 use self::delivery::{Delivery, Hindrance};
+use self::exports::Exports;
 use self::gobgp::Gobgp;
 use self::nlri::{FLOWSPEC, Key, UNICAST};
+use self::overlaps::Overlaps;
 use self::pace::Pace;
 use self::room::Fitted;
 use self::routes::{Job, Route, Routes};
@@ -43,11 +47,13 @@ use crate::wanted::Filters;
 
 /// How long a sparing route outlasts its block when a filter is waiting for its place.
 const LEAST_SHELTER: Duration = Duration::from_millis(50);
+const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 pub(super) struct Speaker {
     settings: Bgp,
     gobgp: Gobgp,
     fitted: Fitted,
+    overlaps: Overlaps,
     /// The filters as they were last compiled, each with the matches that this edge has room for.
     forms: Filters,
     wanted: Routes,
@@ -56,6 +62,9 @@ pub(super) struct Speaker {
     /// The last reading, and whether no route has changed since.
     delivery: Delivery,
     is_read: bool,
+    exports: Exports,
+    /// The wanted routes that GoBGP would not take, each with its reason. They are offered again now and then.
+    refused: BTreeMap<Key, (String, Instant)>,
     /// The wanted routes that have no room beside old ones which may not go yet.
     unsent: BTreeSet<Key>,
     /// The destinations whose redirect reached no router. At a full edge it then leaves the table, so that only a change
@@ -74,11 +83,14 @@ impl Speaker {
             gobgp: Gobgp::new(settings.api),
             settings,
             fitted: Fitted::default(),
+            overlaps: Overlaps::default(),
             forms: Filters::new(),
             wanted: Routes::new(),
             held: Routes::new(),
             delivery: Delivery::default(),
             is_read: false,
+            exports: Exports::default(),
+            refused: BTreeMap::new(),
             unsent: BTreeSet::new(),
             withheld: BTreeSet::new(),
             sheltered_at: None,
@@ -88,17 +100,22 @@ impl Speaker {
     }
 
     fn changes(&self, terms: Terms<'_>, sheltered: &BTreeSet<IpNet>) -> Vec<Change> {
-        changes::between(&self.held, &self.wanted, terms.budget.all, |key, route| {
+        let mut changes = changes::between(&self.held, &self.wanted, terms.budget.all, |key, route| {
             (terms.prune || self.pace.is_undone(key)) && !sheltered.contains(&route.destination)
-        })
+        });
+        changes.retain(|(key, _)| !self.refused.contains_key(key));
+        changes
     }
 
     async fn update(&mut self, terms: Terms<'_>, sheltered: &BTreeSet<IpNet>) -> Result<(), EdgeError> {
+        self.refused.retain(|key, (_, at)| self.wanted.contains_key(key) && at.elapsed() < OFFER_AGAIN_AFTER);
         let changes = self.changes(terms, sheltered);
         if !changes.is_empty() {
             self.note_sending(&changes);
-            self.gobgp.update(&changes).await?;
-            self.held.extend(changes.into_iter().filter_map(|(key, route)| Some((key, route?))));
+            let refused = self.gobgp.update(&changes).await?;
+            let taken = changes.into_iter().filter(|(key, _)| !refused.contains_key(key));
+            self.held.extend(taken.filter_map(|(key, route)| Some((key, route?))));
+            self.refused.extend(refused.into_iter().map(|(key, why)| (key, (why, Instant::now()))));
         }
         self.unsent = self.wanted.keys().filter(|key| !self.held.contains_key(key)).cloned().collect();
         Ok(())
@@ -201,7 +218,7 @@ impl Edge for Speaker {
     /// BGP carries no counters.
     async fn inspect(&mut self) -> Result<Vec<Counted>, EdgeError> {
         let safis: &[u8] = if self.has_unicast { &[FLOWSPEC, UNICAST] } else { &[FLOWSPEC] };
-        let delivery = Delivery::read(&mut self.gobgp, safis).await?;
+        let delivery = Delivery::read(&mut self.gobgp, safis, &mut self.exports).await?;
         if !delivery.has_terms_of(&self.delivery) {
             self.withheld.clear();
         }
@@ -247,8 +264,9 @@ impl Edge for Speaker {
         let rivals = self.delivery.table.others_best.iter();
         let outranked = rivals.filter_map(|key| key.destination().filter(|it| *key == Key::to(*it)));
         let withheld = self.withheld.iter().copied().chain(outranked).collect();
+        self.overlaps.begin_round();
         let fit = |filters: &Filters| {
-            let fitted = room::fit(filters, terms, flowspec, &withheld);
+            let fitted = room::fit(filters, terms, flowspec, &withheld, &self.overlaps);
             (routes::flowspec(&fitted.flows, terms, flowspec), fitted)
         };
         let (mut forms, (mut routes, mut fitted)) = (filters.clone(), fit(filters));
@@ -292,9 +310,12 @@ impl Edge for Speaker {
         };
         let mut gaps = Gaps::new();
         for (key, route) in &self.wanted {
-            if let Some(gap) =
-                self.unsent.contains(key).then(spent).or_else(|| self.delivery.hindrance(key, route))
-            {
+            let refusal = self.refused.get(key).map(|(why, _)| Hindrance {
+                why: format!("GoBGP refuses its route: {why}"),
+                reaches_some: false,
+            });
+            let unsent = refusal.or_else(|| self.unsent.contains(key).then(spent));
+            if let Some(gap) = unsent.or_else(|| self.delivery.hindrance(key, route)) {
                 gaps.entry((None, key.safi, route.destination)).or_default().push((route.job, None, gap));
             }
         }
@@ -319,6 +340,15 @@ impl Edge for Speaker {
 
     fn routes(&self) -> Option<(usize, usize)> {
         self.settings.flowspec.as_ref().map(|_| (self.fitted.needed, self.fitted.allowed))
+    }
+
+    fn diversions(&self, filters: &Filters, terms: Terms<'_>) -> BTreeSet<IpNet> {
+        let each = filters.values().filter(|it| it.step() == Mitigation::Divert).flat_map(|filter| {
+            let redirected =
+                self.settings.flowspec.iter().flat_map(move |it| room::redirected(filter, terms, it));
+            redirected.chain(routes::prefixes(filter, terms.guard, &self.settings))
+        });
+        each.collect()
     }
 
     fn check(&self) -> Result<(), EdgeError> {

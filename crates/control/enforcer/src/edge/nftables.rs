@@ -155,6 +155,8 @@ impl Known {
                 self.handle = Some(table.handle);
                 is_same_table = before.handle.is_none_or(|handle| handle == table.handle);
             } else if let Some(chain) = object.chain {
+                // One whose matches can hit no packet has no rules.
+                digest(&chain.name, "");
                 self.chains.entry(chain.name).or_default();
             } else if let Some(rule) = object.rule {
                 digest(&rule.chain, rule.expr.get());

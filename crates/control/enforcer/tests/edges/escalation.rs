@@ -1,6 +1,6 @@
 //! The routes for each step of a rule.
 
-use floodwall_model::{Class, Filter, Mitigation};
+use floodwall_model::{Class, ClassSet, Escalation, Filter, Manual, Mitigation, Row};
 use floodwall_testkit::Speakers;
 use floodwall_wire::edge::Lacks;
 
@@ -59,5 +59,26 @@ async fn a_covering_prefix_is_announced_while_any_target_in_it_is_diverted_and_n
     expect(&speakers, &[("10.0.4.0/22", BLACKHOLED)]).await;
     rig.commit(4, &[at(Mitigation::Filter, "10.0.4.8/32")]);
     until((Some(4), Lacks::Only([net("10.0.4.8/32")].into())), || rig.lacks()).await;
+    expect(&speakers, &[]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn rows_that_have_not_opted_in_are_diverted_by_an_admin_and_leave_anothers_order_pending() {
+    let speakers = Speakers::start();
+    let mut rig = Rig::start(&format!("{BGP}\nflowspec.redirect = '64500:100'")).await;
+    let (target, acme) = ("10.0.4.0/23", rig.plan.customers.rows()[0].clone());
+    let inner = |prefix| Row { prefix: net(prefix), escalation: Escalation::BLACKHOLE, ..acme.clone() };
+    rig.plan.customers = vec![inner("10.0.4.0/24"), inner("10.0.5.0/24"), acme.clone()].into();
+    rig.replan(|_| {});
+    let ordered = |step| Filter {
+        classes: ClassSet::NONE,
+        manual: Some(Manual { matches: Vec::new(), step }.into()),
+        ..at(Mitigation::Divert, target)
+    };
+    rig.install(1, &[ordered(Mitigation::Divert)]).await;
+    expect(&speakers, &[("flow4 { dst 10.0.4.0/23; }", "ext_community: (generic, 0x8008fbf4, 0x64)")]).await;
+    rig.commit(2, &[ordered(Mitigation::Filter)]);
+    until((Some(2), Lacks::Only([net(target)].into())), || rig.lacks()).await;
     expect(&speakers, &[]).await;
 }

@@ -52,6 +52,7 @@ message!(PeerState {
     remote_cap: Vec<Vec<u8>> = (bytes = "vec", repeated, tag = "18"),
     local_cap: Vec<Vec<u8>> = (bytes = "vec", repeated, tag = "19")
 });
+message!(Reset { soft: bool = (bool, tag = "3"), direction: i32 = (int32, tag = "4") });
 message!(Any { type_url: String = (string, tag = "1"), value: Vec<u8> = (bytes = "vec", tag = "2") });
 
 #[derive(Clone, PartialEq, prost::Oneof)]
@@ -111,6 +112,16 @@ async fn serve(
     let Some(method) = request.uri().path().strip_prefix("/api.GoBgpService/").map(String::from) else {
         return Ok(Status::unimplemented("unknown service").into_http());
     };
+    if method == "ResetPeer" {
+        let service = service_fn(|call: Request<Reset>| async move {
+            const DIRECTION_OUT: i32 = 2;
+            assert_eq!((call.get_ref().soft, call.get_ref().direction), (true, DIRECTION_OUT));
+            Ok(Response::new(()))
+        });
+        return Ok(tonic::server::Grpc::new(ProstCodec::<(), Reset>::default())
+            .unary(service, request)
+            .await);
+    }
     let service = service_fn(move |calls: Request<Streaming<Call>>| {
         let answers = carry_out(method.clone(), calls.into_inner());
         async { Ok(Response::new(tokio_stream::iter(answers.await?).map(Ok))) }

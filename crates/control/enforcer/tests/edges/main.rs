@@ -5,6 +5,7 @@ mod counters;
 mod escalation;
 mod gobgp4;
 mod matches;
+mod nests;
 mod nftables;
 mod rig;
 mod simulated;

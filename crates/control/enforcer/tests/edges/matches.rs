@@ -20,7 +20,7 @@ fn fine(target: &str, generation: u32, texts: &[&str]) -> Filter {
     filter
 }
 
-fn ordered(filter: Filter, matches: &[(&str, Action)]) -> Filter {
+pub(crate) fn ordered(filter: Filter, matches: &[(&str, Action)]) -> Filter {
     let each = |&(text, action): &(&str, _)| ManualMatch {
         selector: text.parse().unwrap(),
         action: Some(action),
@@ -132,4 +132,14 @@ async fn bird_holds_the_same_matches_and_a_short_edge_lists_what_it_has_in_their
     rig.commit(2, &[filters[1].clone(), third]);
     until(Lacks::Only([net("10.0.0.8/32")].into()), || rig.lacks().1).await;
     until("udp length 1; udp length 2".to_owned(), || listed(&rig)[0].clone()).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root and nftables"]
+async fn a_rule_whose_only_source_is_trusted_is_installed_in_nftables() {
+    floodwall_testkit::Network::enter();
+    let mut rig = Rig::start("kind = 'nftables'").await;
+    rig.replan(|policy| policy.trusted = vec![net("192.0.2.0/24")]);
+    let blank = Filter { classes: ClassSet::NONE, ..filter(HOST, &[]) };
+    rig.install(1, &[ordered(blank, &[("udp src 192.0.2.0/25", Action::Drop)])]).await;
 }

@@ -167,3 +167,21 @@ async fn repeated_routes_count_against_the_budget_and_leave_its_last_tenth() {
     let waiting = ["10.0.4.8/32", "10.0.4.9/32", "10.0.4.10/32", "10.0.4.11/32"];
     until(((Some(1), only(&waiting)), 17), || (rig.lacks(), speakers.received().len())).await;
 }
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_retired_enforcer_that_restarts_before_it_could_clear_its_edge_still_clears_it() {
+    let speakers = Speakers::start();
+    let signal = |name| speakers.gobgp.as_ref().unwrap().signal(name);
+    let mut rig = Rig::start(FLOWSPEC).await;
+    rig.install(1, &[filter(V4, &[])]).await;
+    expect(&speakers, &[("flow4 { dst 10.0.0.7/32; }", DISCARD)]).await;
+    signal("STOP");
+    wait_ms(1500).await;
+    rig.retire();
+    rig.restart(|_| {}).await;
+    wait_ms(4000).await;
+    rig.stop().await;
+    rig.restart(|_| signal("CONT")).await;
+    expect(&speakers, &[]).await;
+}

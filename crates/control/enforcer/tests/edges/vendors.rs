@@ -92,7 +92,7 @@ async fn a_route_that_gobgps_import_policy_rejects_is_reported() {
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
 async fn a_route_is_installed_just_while_an_export_policy_lets_it_out() {
-    let _speakers = Speakers::with(&format!(
+    let speakers = Speakers::with(&format!(
         "{GOBGP}\n[global.apply-policy.config]\ndefault-export-policy = 'reject-route'"
     ));
     let rig = Rig::start(FLOWSPEC).await;
@@ -109,7 +109,41 @@ async fn a_route_is_installed_just_while_an_export_policy_lets_it_out() {
         shell(&format!("gobgp --host 127.0.0.1 --port 50051 {command}"));
     }
     shell("gobgp --host 127.0.0.1 --port 50051 global policy export add open default reject");
-    until(2, || rig.targets().len()).await;
+    until((2, 2), || (rig.targets().len(), speakers.received().len())).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_router_is_sent_what_a_mended_set_lets_out_even_if_the_enforcer_was_away() {
+    for is_away in [false, true] {
+        let speakers = Speakers::with(&format!(
+            "{GOBGP}
+            [global.apply-policy.config]
+            export-policy-list = ['some']
+            default-export-policy = 'reject-route'
+            [[defined-sets.neighbor-sets]]
+            neighbor-set-name = 'chosen'
+            neighbor-info-list = ['192.0.2.9']
+            [[policy-definitions]]
+            name = 'some'
+            [[policy-definitions.statements]]
+            conditions.match-neighbor-set.neighbor-set = 'chosen'
+            actions.route-disposition = 'accept-route'"
+        ));
+        let mut rig = Rig::start(FLOWSPEC).await;
+        rig.install(1, &[]).await;
+        rig.commit(2, &[filter("10.0.0.7/32", &[])]);
+        until(true, || rig.reported().1.is_some_and(|it| it.contains("a policy rejects it"))).await;
+        let mend = || _ = shell("gobgp --host 127.0.0.1 --port 50051 policy neighbor add chosen 192.0.2.2");
+        if is_away {
+            rig.restart(|_| mend()).await
+        } else {
+            mend()
+        }
+        expect(&speakers, &[("flow4 { dst 10.0.0.7/32; }", DISCARD)]).await;
+        until((Some(2), None), || rig.reported()).await;
+        rig.stop().await;
+    }
 }
 
 #[tokio::test]

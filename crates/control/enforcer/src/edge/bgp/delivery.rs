@@ -8,18 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use tonic::Status;
 
 use super::attributes::{self, Actions};
+use super::exports::{Exports, Gate};
 use super::gobgp::{Gobgp, Session, Table};
 use super::nlri::{FLOWSPEC, Key, UNICAST};
 use super::routes::Route;
 
-/// The AFI and SAFI by which a neighbour asks for only some routes (RFC 4684).
-const ROUTE_TARGET_CONSTRAINT: (u8, u8) = (1, 132);
-
 #[derive(Default)]
 pub(super) struct Delivery {
     pub(super) sessions: Vec<Session>,
-    /// `None` if there is known to be no export policy.
-    policy: Option<Vec<u8>>,
+    gate: Gate,
     pub(super) table: Table,
     /// Our routes that are not among what a session is sent, each with those sessions' places in `sessions`.
     unexported: BTreeMap<Key, BTreeSet<usize>>,
@@ -32,32 +29,17 @@ pub(super) struct Hindrance {
 }
 
 impl Delivery {
-    pub(super) async fn read(gobgp: &mut Gobgp, safis: &[u8]) -> Result<Self, Status> {
-        let sessions = gobgp.sessions().await?;
-        let (table, policy) =
-            (gobgp.list(safis).await?, gobgp.export_policy().await.unwrap_or(Some(Vec::new())));
-        let families: BTreeSet<_> = table.ours.keys().map(Key::family).collect();
-        let is_selective = |it: &Session| policy.is_some() || it.families.contains(&ROUTE_TARGET_CONSTRAINT);
-        let mut unexported = BTreeMap::<_, BTreeSet<_>>::new();
-        for (place, session) in
-            sessions.iter().enumerate().filter(|(_, it)| it.bar.is_none() && is_selective(it))
-        {
-            for family in session.families.intersection(&families) {
-                // What GoBGP will not list is not known to have been sent.
-                let sent = gobgp.sent(&session.neighbour, *family).await.unwrap_or_default();
-                for (key, actions) in table.ours.iter().filter(|(key, _)| key.family() == *family) {
-                    if !has(&sent, key, actions) {
-                        unexported.entry(key.clone()).or_default().insert(place);
-                    }
-                }
-            }
-        }
-        Ok(Self { sessions, policy, table, unexported })
+    pub(super) async fn read(gobgp: &mut Gobgp, safis: &[u8], exports: &mut Exports) -> Result<Self, Status> {
+        let (sessions, table) = (gobgp.sessions().await?, gobgp.list(safis).await?);
+        let gate =
+            gobgp.export_policy().await.map_or(Gate::Unknown, |it| it.map_or(Gate::Open, Gate::Policy));
+        let unexported = exports.read(gobgp, &sessions, &gate, &table.ours).await;
+        Ok(Self { sessions, gate, table, unexported })
     }
 
     /// Whether the sessions and the export policy are the same.
     pub(super) fn has_terms_of(&self, other: &Self) -> bool {
-        (&self.sessions, &self.policy) == (&other.sessions, &other.policy)
+        (&self.sessions, self.gate.digest()) == (&other.sessions, other.gate.digest())
     }
 
     /// Whether some session is open to routes of this kind.
@@ -92,7 +74,7 @@ impl Delivery {
             let is_missed = is_kept(&place) && (key.safi == FLOWSPEC || !reaches_some);
             let why = session
                 .bar
-                .or(is_missed.then_some("a policy rejects it, or GoBGP cannot list what it sends"));
+                .or(is_missed.then_some("a policy rejects it, or GoBGP has not listed it as sent"));
             Some((&session.neighbour, why?))
         })?;
         let why = format!("GoBGP does not send its {} route to {neighbour}: {why}", family());
@@ -100,7 +82,7 @@ impl Delivery {
     }
 }
 
-fn has(routes: &BTreeMap<Key, Actions>, key: &Key, actions: &Actions) -> bool {
+pub(super) fn has(routes: &BTreeMap<Key, Actions>, key: &Key, actions: &Actions) -> bool {
     routes.get(key).is_some_and(|listed| actions.iter().all(|action| listed.contains(action)))
 }
 
@@ -114,11 +96,15 @@ mod tests {
         let destination = "10.0.0.7/32".parse().unwrap();
         let keys = [Key::to(destination), Key::unicast(destination)];
         let families = || keys.iter().map(Key::family).collect();
-        let sessions =
-            ["first", "second"].map(|it| Session { neighbour: it.into(), families: families(), bar: None });
+        let sessions = ["first", "second"].map(|it| Session {
+            neighbour: it.into(),
+            families: families(),
+            bar: None,
+            ends: Default::default(),
+        });
         let table = Table { ours: keys.clone().map(|key| (key, Vec::new())).into(), ..Table::default() };
         let unexported = keys.clone().map(|key| (key, [1].into())).into();
-        let delivery = Delivery { sessions: sessions.into(), policy: None, table, unexported };
+        let delivery = Delivery { sessions: sessions.into(), gate: Gate::Open, table, unexported };
         let route = Route { attributes: Vec::new(), destination, job: Job::Step };
         let [filter, blackhole] = keys.map(|key| delivery.hindrance(&key, &route));
         assert!(

@@ -12,8 +12,10 @@ use floodwall_policy::remainder;
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 use itertools::Itertools;
 
+use super::nlri::MOST_PORTS;
+
 /// A match, or one action for all six protocols.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Part {
     /// `None` stands for all traffic.
     pub(super) selector: Option<Selector>,
@@ -113,6 +115,11 @@ impl Part {
 
 /// The routes for a destination's `own` parts, which lie inside the destinations of the `wider` ones.
 pub(super) fn flows(own: &[Part], wider: &[Part]) -> Vec<Flow> {
+    at_most(usize::MAX, own, wider).unwrap_or_default()
+}
+
+/// The same, or `None` if they come to more than so many matches.
+pub(super) fn at_most(most: usize, own: &[Part], wider: &[Part]) -> Option<Vec<Flow>> {
     // Each with whether a stricter route must come ahead of it.
     let mut routes = BTreeMap::<Option<Selector>, (Verb, bool)>::new();
     let mut open = own.to_vec();
@@ -130,6 +137,9 @@ pub(super) fn flows(own: &[Part], wider: &[Part]) -> Vec<Flow> {
             routes.insert(part.selector, (part.verb(), !shared.is_empty()));
             open.extend(shared);
         }
+        if routes.len() > most {
+            return None;
+        }
     }
     let is_port = |it: &Selector| {
         it.src_port.is_some_and(|(first, last)| first == last)
@@ -143,8 +153,10 @@ pub(super) fn flows(own: &[Part], wider: &[Part]) -> Vec<Flow> {
             None => flows.push(flow(verb, selector.into_iter().collect_vec())),
         }
     }
-    flows.extend(ports.into_iter().map(|(verb, selectors)| flow(verb, selectors)));
-    flows
+    for (verb, selectors) in ports {
+        flows.extend(selectors.chunks(MOST_PORTS).map(|some| flow(verb, some.to_vec())));
+    }
+    Some(flows)
 }
 
 /// Cuts a selector in two, in a field that it has and in which `inner` is narrower. A longer source comes first anyway.

@@ -1,11 +1,13 @@
-//! The four calls of GoBGP's gRPC API that the edge needs, for its versions 3 and 4.
+//! The calls of GoBGP's gRPC API that the edge needs, for its versions 3 and 4.
 //!
 //! Routes cross in BGP's own encoding, so only a few fields of a few messages matter, and they are declared
 //! here by their numbers in `gobgp.proto`. Both versions number those fields alike.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::error::Error;
 use std::net::{Ipv4Addr, SocketAddr};
 
+use ipnet::IpNet;
 use prost::Message;
 use tonic::client::Grpc;
 use tonic::codegen::http::uri::PathAndQuery;
@@ -13,6 +15,7 @@ use tonic::codegen::tokio_stream;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Status, Streaming};
 use tonic_prost::ProstCodec;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::attributes::{self, Actions};
 use super::changes::Change;
@@ -31,14 +34,26 @@ struct Version {
     global_table: i32,
     /// The table of what a neighbour is sent.
     outbound_table: i32,
+    /// The direction of a soft reset that sends a neighbour its routes again.
+    outwards: i32,
     /// How it shows the neighbour of a route that it did not learn from one.
     no_neighbour: &'static str,
 }
 
-const V3: Version =
-    Version { service: "apipb.GobgpApi", global_table: 0, outbound_table: 3, no_neighbour: "<nil>" };
-const V4: Version =
-    Version { service: "api.GoBgpService", global_table: 1, outbound_table: 4, no_neighbour: "" };
+const V3: Version = Version {
+    service: "apipb.GobgpApi",
+    global_table: 0,
+    outbound_table: 3,
+    outwards: 1,
+    no_neighbour: "<nil>",
+};
+const V4: Version = Version {
+    service: "api.GoBgpService",
+    global_table: 1,
+    outbound_table: 4,
+    outwards: 2,
+    no_neighbour: "",
+};
 
 pub(super) struct Gobgp {
     client: Grpc<Channel>,
@@ -53,6 +68,15 @@ pub(super) struct Session {
     pub(super) families: BTreeSet<(u8, u8)>,
     /// Why it is sent nothing of the global table.
     pub(super) bar: Option<&'static str>,
+    /// Its two AS numbers and GoBGP's own address, by which a route is rewritten before the export policy sees it.
+    pub(super) ends: ([u32; 2], String),
+}
+
+pub(super) struct Policy {
+    /// Changes with the policy, and with any set that it may name.
+    pub(super) digest: u64,
+    /// The sets that are lists of prefixes, as those of neighbours are.
+    pub(super) neighbour_sets: Vec<Vec<IpNet>>,
 }
 
 /// What the global table holds.
@@ -99,17 +123,50 @@ impl Gobgp {
             .collect())
     }
 
-    /// The bytes of the export policy, if there is one.
-    pub(super) async fn export_policy(&mut self) -> Result<Option<Vec<u8>>, Status> {
+    /// Sends a neighbour all that the policies now let out to it. The session stays up.
+    pub(super) async fn send_again(&mut self, neighbour: &str) -> Result<(), Status> {
+        let request =
+            ResetPeerRequest { address: neighbour.into(), soft: true, direction: self.version.outwards };
+        self.stream::<_, ()>("ResetPeer", request).await?.message().await.map(drop)
+    }
+
+    /// The export policy, if there is one.
+    pub(super) async fn export_policy(&mut self) -> Result<Option<Policy>, Status> {
         const EXPORT: i32 = 2;
         const REJECT: i32 = 2;
         let request = ListPolicyAssignmentRequest { name: "global".into(), direction: EXPORT };
         let mut stream =
             self.stream::<_, ListPolicyAssignmentResponse>("ListPolicyAssignment", request).await?;
         let assignment = stream.message().await?.and_then(|response| response.assignment);
-        Ok(assignment
-            .filter(|it| !it.policies.is_empty() || it.default_action == REJECT)
-            .map(|it| it.encode_to_vec()))
+        let Some(assignment) = assignment.filter(|it| !it.policies.is_empty() || it.default_action == REJECT)
+        else {
+            return Ok(None);
+        };
+        let mut policy = Policy { digest: xxh3_64(&assignment.encode_to_vec()), neighbour_sets: Vec::new() };
+        // The versions number the kinds of set differently, and refuse a number that is none.
+        for kind in 0..=8 {
+            let sets = match self.defined_sets(kind).await {
+                Err(status) if is_refusal(&status) => continue,
+                sets => sets?,
+            };
+            for set in sets {
+                policy.digest = policy.digest.wrapping_add(xxh3_64(&set.encode_to_vec()));
+                policy
+                    .neighbour_sets
+                    .extend(set.list.iter().map(|it| it.parse().ok()).collect::<Option<_>>());
+            }
+        }
+        Ok(Some(policy))
+    }
+
+    async fn defined_sets(&mut self, defined_type: i32) -> Result<Vec<DefinedSet>, Status> {
+        let request = ListDefinedSetRequest { defined_type };
+        let (mut stream, mut sets) =
+            (self.stream::<_, ListDefinedSetResponse>("ListDefinedSet", request).await?, Vec::new());
+        while let Some(response) = stream.message().await? {
+            sets.extend(response.defined_set);
+        }
+        Ok(sets)
     }
 
     /// The routes of these kinds.
@@ -155,8 +212,26 @@ impl Gobgp {
         Ok(paths)
     }
 
-    /// Makes the changes in the order given.
-    pub(super) async fn update(&mut self, changes: &[Change]) -> Result<(), Status> {
+    /// Makes the changes in the order given, and returns those that GoBGP refuses, each with its reason.
+    ///
+    /// It refuses a whole request for one route, and does not say which. So such a request is sent again in halves.
+    pub(super) async fn update(&mut self, changes: &[Change]) -> Result<BTreeMap<Key, String>, Status> {
+        let (mut left, mut refused) = (vec![changes], BTreeMap::new());
+        while let Some(some) = left.pop() {
+            match (self.add_paths(some).await, some) {
+                (Ok(()), _) => {}
+                (Err(status), _) if !is_refusal(&status) || some.is_empty() => return Err(status),
+                (Err(status), [(key, _)]) => _ = refused.insert(key.clone(), status.message().into()),
+                (Err(_), _) => {
+                    let (first, second) = some.split_at(some.len() / 2);
+                    left.extend([second, first]);
+                }
+            }
+        }
+        Ok(refused)
+    }
+
+    async fn add_paths(&mut self, changes: &[Change]) -> Result<(), Status> {
         let paths = changes.iter().cloned().map(|(key, route)| match route {
             Some(route) => Path::new(key, route.attributes, false),
             None => Path::new(key, attributes::common(Ipv4Addr::UNSPECIFIED.into(), &[]), true),
@@ -195,6 +270,11 @@ impl Gobgp {
         self.client.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
         Ok(&mut self.client)
     }
+}
+
+/// Whether GoBGP itself objects to what it was asked. A failure of the connection has a source.
+fn is_refusal(status: &Status) -> bool {
+    matches!(status.code(), Code::Unknown | Code::InvalidArgument) && status.source().is_none()
 }
 
 fn families(capabilities: &[Capability]) -> BTreeSet<(u8, u8)> {
@@ -306,6 +386,38 @@ struct PolicyAssignment {
 }
 
 #[derive(Clone, PartialEq, Message)]
+struct ListDefinedSetRequest {
+    #[prost(int32, tag = "1")]
+    defined_type: i32,
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct ListDefinedSetResponse {
+    #[prost(message, optional, tag = "1")]
+    defined_set: Option<DefinedSet>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct DefinedSet {
+    #[prost(string, tag = "2")]
+    name: String,
+    #[prost(string, repeated, tag = "3")]
+    list: Vec<String>,
+    #[prost(bytes = "vec", repeated, tag = "4")]
+    prefixes: Vec<Vec<u8>>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct ResetPeerRequest {
+    #[prost(string, tag = "1")]
+    address: String,
+    #[prost(bool, tag = "3")]
+    soft: bool,
+    #[prost(int32, tag = "4")]
+    direction: i32,
+}
+
+#[derive(Clone, PartialEq, Message)]
 struct ListPeerResponse {
     #[prost(message, optional, tag = "1")]
     peer: Option<Peer>,
@@ -317,6 +429,8 @@ struct Peer {
     conf: Option<PeerConf>,
     #[prost(message, optional, tag = "5")]
     state: Option<PeerState>,
+    #[prost(message, optional, tag = "7")]
+    transport: Option<Transport>,
     #[prost(message, optional, tag = "8")]
     route_server: Option<RouteServer>,
     #[prost(message, optional, tag = "9")]
@@ -326,9 +440,11 @@ struct Peer {
 impl Peer {
     fn session(self) -> Option<Session> {
         let state = self.state.filter(|state| state.session_state == ESTABLISHED)?;
+        let conf = self.conf.unwrap_or_default();
+        let ends = ([conf.local_asn, state.peer_asn], self.transport.unwrap_or_default().local_address);
         let bar = if self.route_server.is_some_and(|it| it.route_server_client) {
             Some("that neighbour is a route server's client")
-        } else if self.conf.is_some_and(|it| !it.vrf.is_empty()) {
+        } else if !conf.vrf.is_empty() {
             Some("that neighbour is in a VRF")
         } else if self.graceful_restart.is_some_and(|it| it.local_restarting) {
             // It lists the routes as sent all the same.
@@ -337,12 +453,20 @@ impl Peer {
             None
         };
         let families = &families(&state.local_cap) & &families(&state.remote_cap);
-        Some(Session { neighbour: state.neighbor_address, families, bar })
+        Some(Session { neighbour: state.neighbor_address, families, bar, ends })
     }
 }
 
 #[derive(Clone, PartialEq, Message)]
+struct Transport {
+    #[prost(string, tag = "1")]
+    local_address: String,
+}
+
+#[derive(Clone, PartialEq, Message)]
 struct PeerConf {
+    #[prost(uint32, tag = "3")]
+    local_asn: u32,
     #[prost(string, tag = "12")]
     vrf: String,
 }
@@ -363,6 +487,8 @@ struct GracefulRestart {
 struct PeerState {
     #[prost(string, tag = "5")]
     neighbor_address: String,
+    #[prost(uint32, tag = "6")]
+    peer_asn: u32,
     #[prost(int32, tag = "13")]
     session_state: i32,
     #[prost(message, repeated, tag = "18")]

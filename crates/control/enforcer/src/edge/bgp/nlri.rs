@@ -10,6 +10,9 @@ use itertools::Itertools;
 
 pub(super) const UNICAST: u8 = 1;
 pub(super) const FLOWSPEC: u8 = 133;
+/// The most source ports in one route. With two IPv6 addresses that makes 234 bytes. From 240 on, a route's length takes
+/// two bytes, which GoBGP 3 reads and writes wrongly.
+pub(super) const MOST_PORTS: usize = 64;
 
 /// What a route matches.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -114,8 +117,8 @@ impl Key {
     }
 }
 
-/// The FlowSpec routes for selectors that differ only in their source ports, or for all traffic if there is none.
-/// `source` takes the place of theirs.
+/// The FlowSpec routes for up to [`MOST_PORTS`] selectors that differ only in their source ports, or for all traffic if
+/// there is none. `source` takes the place of theirs.
 pub(super) fn matching(
     source: Option<IpNet>,
     destination: IpNet,
@@ -204,7 +207,6 @@ fn terms(component: u8, terms: &[(u8, u16)]) -> Vec<u8> {
 
 fn flowspec_key(destination: IpNet, rest: &[u8]) -> Key {
     let components = [&flowspec_prefix(component::DESTINATION, destination), rest].concat();
-    // No route here comes near 240 bytes, from where the length would take two.
     Key { afi: afi(destination), safi: FLOWSPEC, nlri: [&[components.len() as u8], &components[..]].concat() }
 }
 

@@ -26,11 +26,14 @@ use itertools::Itertools;
 
 use super::flows::{Flow, Part, Untrusted, flows};
 use super::nlri;
+use super::overlaps::Overlaps;
 use crate::edge::{Terms, possible};
 use crate::wanted::{Budget, Filters};
 
 /// A commit may keep this many routes even of a small budget.
 const LEAST_SHARE: usize = 32;
+/// What a destination takes if its matches overlap too much. No budget has that many places.
+const TOO_MANY: usize = 1 << 32;
 
 #[derive(Default)]
 pub(super) struct Fitted {
@@ -77,7 +80,7 @@ impl Claim {
 /// The pieces of a target that a filter redirects, if the edge does that for it.
 pub(super) fn redirected(filter: &Filter, terms: Terms<'_>, flowspec: &Flowspec) -> Vec<IpNet> {
     let is_redirected = flowspec.redirect.is_some() && filter.step() == Mitigation::Divert;
-    if is_redirected { terms.guard.diverted(filter.target, &filter.except) } else { Vec::new() }
+    if is_redirected { terms.guard.diverted(filter) } else { Vec::new() }
 }
 
 /// A redirect to a destination that is `withheld` reaches no router, so it does not replace its filter.
@@ -86,11 +89,12 @@ pub(super) fn fit(
     terms: Terms<'_>,
     flowspec: &Flowspec,
     withheld: &BTreeSet<IpNet>,
+    overlaps: &Overlaps,
 ) -> Fitted {
     let (mut spare, firm): (Vec<_>, Vec<_>) =
         claims(filters, terms, flowspec).into_iter().partition(|claim| claim.part.redirects);
     let (stacks, lenient, refined) = Default::default();
-    let mut table = Table { filters, terms, flowspec, withheld, stacks, lenient, refined };
+    let mut table = Table { filters, terms, flowspec, withheld, overlaps, stacks, lenient, refined };
     // By ordinary claims, and by large ones.
     let mut used = [0, 0];
     let room = |[ordinary, large]: [usize; 2], claim: &Claim| {
@@ -142,7 +146,7 @@ pub(super) fn fit(
     }
 
     let pieces = table.stacks.keys().filter(|piece| table.at(**piece).next().is_some());
-    let flows = pieces.map(|piece| (*piece, table.flows(*piece, true))).collect_vec();
+    let flows = pieces.map(|piece| (*piece, table.flows(*piece, true).unwrap_or_default())).collect_vec();
     let (cut, for_cuts) = table.avoid_trusted(&flows, &mut left);
     let mut fitted =
         Fitted { flows, cut, for_cuts, coarse, allowed: terms.budget.ordinary, ..Fitted::default() };
@@ -259,6 +263,7 @@ struct Table<'a> {
     terms: Terms<'a>,
     flowspec: &'a Flowspec,
     withheld: &'a BTreeSet<IpNet>,
+    overlaps: &'a Overlaps,
     stacks: BTreeMap<IpNet, Stack>,
     /// The destinations whose routes depend on those of wider ones.
     lenient: BTreeSet<IpNet>,
@@ -395,14 +400,17 @@ impl Table<'_> {
     /// A redirected filter keeps its places, so that there is room for it to step back down. Filters that share a route
     /// each keep one too, since they may part.
     fn places(&self, piece: IpNet) -> usize {
-        let count = |flows: Vec<Flow>| -> usize {
+        let count = |flows: Option<Vec<Flow>>| -> usize {
+            let Some(flows) = flows else { return TOO_MANY };
             let each =
                 flows.iter().map(|it| nlri::count(piece, &it.selectors, self.flowspec.single_protocols));
             each.sum::<usize>() + self.terms.trusted_by(piece).count()
         };
         let alone = |target: IpNet| {
             let own = self.at(piece).filter(|claim| claim.target() == target && !claim.part.redirects);
-            count(flows(&self.parts(own).into_iter().map(|(_, part)| part).collect_vec(), &[]))
+            count(
+                self.overlaps.flows(self.parts(own).into_iter().map(|(_, part)| part).collect(), Vec::new()),
+            )
         };
         let apart = self.at(piece).map(Claim::target).sorted().dedup().map(alone).sum();
         let has_lenient = self.at(piece).any(|claim| claim.part.is_lenient());
@@ -411,7 +419,7 @@ impl Table<'_> {
         together.fold(apart, usize::max)
     }
 
-    fn flows(&self, piece: IpNet, redirecting: bool) -> Vec<Flow> {
+    fn flows(&self, piece: IpNet, redirecting: bool) -> Option<Vec<Flow>> {
         let around = piece.supernet().filter(|_| self.at(piece).any(|claim| claim.part.is_lenient()));
         let own: Vec<_> = self.at(piece).collect();
         // A redirect only takes free places, and so pays for its repetitions itself.
@@ -434,6 +442,6 @@ impl Table<'_> {
         let [own, wider] = [&own, &wider].map(|all| {
             self.parts(all.iter().copied()).into_iter().filter(is_live).map(|(_, part)| part).collect_vec()
         });
-        flows(&own, &wider)
+        self.overlaps.flows(own, wider)
     }
 }

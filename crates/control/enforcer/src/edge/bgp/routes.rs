@@ -115,7 +115,7 @@ fn covering(filter: &Filter, divert: &Divert, guard: &Guard) -> Vec<IpNet> {
             |wider: &IpNet| !filter.except.iter().any(|it| wider.contains(it)) && guard.may_divert(*wider);
         net.supernet().filter(|wider| wider.prefix_len() >= longest && is_open(wider))
     };
-    let pieces = guard.diverted(filter.target, &filter.except).into_iter();
+    let pieces = guard.diverted(filter).into_iter();
     policy::outermost(pieces.filter_map(|piece| std::iter::successors(Some(piece), wider).last()))
 }
 

@@ -70,7 +70,7 @@ impl Bench {
     fn fit(&self) -> (Fitted, Routes) {
         let terms = self.terms();
         let flowspec = self.settings.flowspec.as_ref().unwrap();
-        let mut fitted = room::fit(&self.filters, terms, flowspec, &self.withheld);
+        let mut fitted = room::fit(&self.filters, terms, flowspec, &self.withheld, &Overlaps::default());
         for (_, flows) in fitted.flows.iter_mut().filter(|(piece, _)| fitted.cut.contains(piece)) {
             *flows = flows.drain(..).map(Flow::avoiding_trusted).collect();
         }
@@ -414,4 +414,46 @@ fn a_rule_on_icmp_or_other_matches_just_what_counts_as_that_at_any_edge() {
             assert_eq!(verdict == Verdict::Allow(0), counted == class, "{number} to {target}");
         }
     }
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_route_that_gobgp_refuses_holds_up_no_other() {
+    let (_speakers, mut bench) = (floodwall_testkit::Speakers::start(), Bench::new(100));
+    let hosts = [1, 2, 3].map(|last| net(&format!("10.0.1.{last}/32")));
+    hosts.iter().for_each(|host| _ = bench.put(filter(*host, &[Class::Udp])));
+    let mut speaker = Speaker::new(Bgp { api: "127.0.0.1:50051".parse().unwrap(), ..bench.settings.clone() });
+    while speaker.inspect().await.is_err() || speaker.check().is_err() {
+        tokio::time::sleep(LEAST_SHELTER).await;
+    }
+    speaker.compile(&bench.filters, bench.terms());
+    let (key, route) = speaker.wanted.iter().nth(1).unwrap();
+    let cut_short = Key { nlri: key.nlri[..key.nlri.len() - 1].into(), ..key.clone() };
+    speaker.wanted.insert(cut_short, route.clone());
+    speaker.apply(bench.terms()).await.unwrap();
+    speaker.inspect().await.unwrap();
+    let lacks = speaker.lacks(&bench.filters, bench.terms());
+    assert_eq!((speaker.delivery.table.ours.len(), lacks.len()), (3, 1));
+    assert!(lacks[&hosts[1]].why.contains("refuses"));
+}
+
+#[test]
+fn rate_limits_that_all_overlap_take_a_bounded_number_of_routes_and_leave_a_flood_its_own() {
+    let (mut bench, dice) = (Bench::new(3000), &mut Dice(1));
+    let mut range = || format!("{}-{}", dice.below(30_000), 30_000 + dice.below(30_000));
+    for target in ["10.1.0.7/32", "10.1.0.0/24", "10.1.0.0/20"] {
+        let matches = (1..=32).map(|number| ManualMatch {
+            selector: format!("udp src-port {} dst-port {} length {}", range(), range(), range())
+                .parse()
+                .unwrap(),
+            action: Some(Action::RateLimit { bps: 8000 * number }),
+            since: 0,
+        });
+        let manual = Some(Manual { matches: matches.collect(), ..Manual::default() }.into());
+        bench.put(Filter { manual, ..filter(net(target), &[]) });
+    }
+    bench.put(filter(net("10.1.0.8/32"), &[Class::Udp]));
+    let (fitted, routes) = bench.fit();
+    assert!(!fitted.waiting.is_empty() && routes.len() <= 3 * overlaps::MOST_FLOWS + 1);
+    assert_eq!(Router::new(&routes).verdict(Packet::to("10.1.0.8")), Verdict::Allow(0));
 }
