@@ -246,6 +246,9 @@ impl Driver {
             let stalled = decider.stalled_edges(context.now);
             let undrained = stalled.filter(|edge| drains.until(edge, context.now).is_none());
             self.metrics.stalled_edges.set(undrained.count() as i64);
+            let lacking =
+                decider.lacking_rules(context).filter(|(edge, _)| drains.until(edge, context.now).is_none());
+            self.metrics.lacking_rules.set(lacking.map(|(_, count)| count).max().unwrap_or(0) as i64);
             decider.poll_installations()
         });
         installations.map(|it| self.metrics.observe_installations(it)).is_some()

@@ -7,21 +7,23 @@ use std::time::Duration;
 
 use floodwall_config::{Hook, HookFormat};
 use floodwall_controller::Handle;
-use floodwall_rules::{Command, HookNews, Ledger, Progress};
+use floodwall_model::Time;
+use floodwall_rules::{Command, HookNews, Ledger, Progress, Setbacks};
 use futures_util::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::metrics::Metrics;
-use crate::pace::Pace;
+use crate::pace::{LONGEST_DEFERRAL, Pace};
 use crate::reconciler::{Call, Reconciler, Switch};
 use crate::{Failure, Receiver, Sender};
 
 pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(50);
+const READ_EDGES_EVERY: Duration = Duration::from_secs(1);
 /// What was delivered in this long before a failover may be delivered again.
 const COMMIT_EVERY: Duration = Duration::from_millis(250);
 /// A call that is given up counts as trouble for this long.
-const GIVEN_UP_FOR: Duration = Duration::from_secs(600);
+const GIVEN_UP_MS: i64 = 600_000;
 
 pub(crate) struct Courier {
     name: String,
@@ -38,7 +40,8 @@ pub(crate) struct Courier {
 struct Trouble {
     /// Why the call that is being repeated fails.
     failing: Option<String>,
-    given_up: Option<(String, Instant)>,
+    /// This process's own, whether or not the ledger has them.
+    setbacks: Setbacks,
     passed_over: Option<String>,
 }
 
@@ -61,14 +64,22 @@ fn news(ledger: &Ledger, controller: &Handle, couriers: &[Arc<Courier>]) -> Vec<
     let (mut hooks, mut trouble) = (BTreeMap::new(), BTreeMap::new());
     for courier in couriers {
         let position = courier.position(ledger);
-        courier.metrics.backlog.set(ledger.count_events_after(position) as i64);
+        // A page or a ban that fails stands for events that the hook's place has passed.
+        let owed = usize::from(courier.failing(ledger).is_some());
+        courier.metrics.backlog.set(ledger.count_events_after(position).max(owed) as i64);
         hooks.insert(courier.name.clone(), position);
-        trouble.extend(courier.trouble().map(|why| (courier.name.clone(), why)));
+        trouble.extend(courier.trouble(ledger).map(|why| (courier.name.clone(), why)));
     }
     let (me, mut news) = (controller.name(), Vec::new());
     let names: BTreeSet<_> = hooks.keys().cloned().collect();
     if controller.leader().is_some() && ledger.hooks().configured.get(me) != Some(&names) {
         news.push(Command::Hooked(HookNews::Configured(me.clone(), names)));
+    }
+    for courier in couriers.iter().filter(|_| controller.leader().is_some()) {
+        let setbacks = courier.setbacks(ledger);
+        if *ledger.hooks().setbacks.get(&courier.name).unwrap_or(&Setbacks::default()) != setbacks {
+            news.push(Command::Hooked(HookNews::Setbacks(courier.name.clone(), setbacks)));
+        }
     }
     if !leads(controller) {
         return news;
@@ -135,23 +146,51 @@ impl Courier {
             return true;
         };
         let wait = pace.handle_failure(asked, now);
+        if !asked.is_zero() {
+            let until = self.sender.controller.now().plus_ms(wait.as_millis() as i64);
+            self.lock().setbacks.deferred = Some((until, cause.clone()));
+        }
         self.metrics.failed.inc();
         tracing::warn!(hook, cause, retry_in = ?wait, "a hook failed");
         false
     }
 
     fn give_up(&self, cause: String) {
-        self.lock().given_up = Some((format!("a call was given up: {cause}"), Instant::now()));
+        let until = self.sender.controller.now().plus_ms(GIVEN_UP_MS);
+        self.lock().setbacks.given_up = Some((until, format!("a call was given up: {cause}")));
     }
 
-    fn trouble(&self) -> Option<String> {
-        let mut trouble = self.lock();
-        trouble.given_up.take_if(|(_, at)| at.elapsed() >= GIVEN_UP_FOR);
-        trouble
-            .failing
-            .clone()
-            .or(trouble.passed_over.clone())
-            .or_else(|| Some(trouble.given_up.as_ref()?.0.clone()))
+    /// Those under any leader.
+    fn setbacks(&self, ledger: &Ledger) -> Setbacks {
+        ledger
+            .hooks()
+            .setbacks
+            .get(&self.name)
+            .cloned()
+            .unwrap_or_default()
+            .join(self.lock().setbacks.clone())
+    }
+
+    /// A setback's cause, while it counts. One that a wrong clock has dated far ahead does not.
+    fn lasting(&self, setback: Option<(Time, String)>) -> Option<String> {
+        let (until, cause) = setback?;
+        (1..=2 * LONGEST_DEFERRAL.as_millis() as i64)
+            .contains(&until.ms_since(self.sender.controller.now()))
+            .then_some(cause)
+    }
+
+    fn deferral(&self, ledger: &Ledger) -> Option<String> {
+        self.lasting(self.setbacks(ledger).deferred)
+    }
+
+    fn failing(&self, ledger: &Ledger) -> Option<String> {
+        self.deferral(ledger).or_else(|| self.lock().failing.clone())
+    }
+
+    fn trouble(&self, ledger: &Ledger) -> Option<String> {
+        self.failing(ledger)
+            .or_else(|| self.lock().passed_over.clone())
+            .or_else(|| self.lasting(self.setbacks(ledger).given_up))
     }
 
     fn lock(&self) -> MutexGuard<'_, Trouble> {
@@ -162,6 +201,7 @@ impl Courier {
         let mut reconciler = Reconciler::new(&self.name, self.receiver.style());
         let mut pace = Pace::of(self.receiver.format(), Instant::now());
         let (mut running, mut done) = (JoinSet::<(Vec<Call>, _)>::new(), Vec::new());
+        let mut edges_read_at = Instant::now();
         loop {
             let mut joined = tokio::select! {
                 Some(joined) = running.join_next() => Some(joined),
@@ -178,10 +218,16 @@ impl Courier {
                 done.drain(..).for_each(|call| reconciler.handle_settled(&call, controller.now()));
             }
             self.note_progress(&mut reconciler, &controller);
+            if reconciler.pages() && edges_read_at.elapsed() >= READ_EDGES_EVERY {
+                let uncarried = controller.glance(|decider, context| decider.uncarried_rules(context));
+                reconciler.handle_uncarried(uncarried.unwrap_or_default(), controller.now());
+                edges_read_at = Instant::now();
+            }
             if !leads(&controller) {
                 self.lock().failing = None;
                 reconciler.handle_deposed();
-            } else if pace.allows(Instant::now()) {
+            } else if pace.allows(Instant::now()) && controller.peek(|ledger| self.deferral(ledger)).is_none()
+            {
                 let mut due =
                     self.due_calls(&mut reconciler, &mut pace, &controller).await.unwrap_or_default();
                 due.iter().for_each(|call| reconciler.handle_begun(call));

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 const LONGEST_RETRY: Duration = Duration::from_secs(30);
 /// The longest wait that a receiver can ask for.
-const LONGEST_DEFERRAL: Duration = Duration::from_secs(3600);
+pub(crate) const LONGEST_DEFERRAL: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Pace {
     gap: Duration,

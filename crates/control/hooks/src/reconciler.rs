@@ -10,10 +10,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use floodwall_model::Time;
+use floodwall_model::{Mitigation, Time};
 use floodwall_rules::{Event, EventKind, Ledger, Rule, Strays, Subject, Told};
 
+use crate::INSTALLED_WITHIN_MS;
 use crate::bans::Bans;
 
 /// A script's calls run one after another, unless one has waited this long. Then all that are due begin.
@@ -26,6 +28,11 @@ const FIRST_REPEAT_MS: i64 = 5000;
 const RECENT_MS: i64 = 10_000;
 /// The most events that are read from the ledger at a time.
 const READ_AHEAD: usize = 1000;
+/// This bit is flipped in the digest of a page which said that no edge has its rule.
+const UNCARRIED: u64 = 1 << 8;
+/// An incident's digest is its gravity, and a bit for each of the gravest harms of which its page has told.
+const GRAVITY: u64 = 0xff;
+const HARMS: [u64; 2] = [1 << 9, 1 << 10];
 
 /// What a receiver keeps.
 pub(crate) enum Style {
@@ -70,6 +77,8 @@ pub(crate) struct Switch {
     pub(crate) rule: Option<Arc<Rule>>,
     /// A digest of what it says, if it switches on.
     print: Option<u64>,
+    /// Set when it is put into words, if those say that no edge has its rule.
+    pub(crate) says_uncarried: AtomicBool,
     /// What the ledger must have before the call is made.
     pub(crate) record: Told,
 }
@@ -96,6 +105,10 @@ pub(crate) struct Reconciler {
     /// The calls that this process has begun, until the ledger has their ends.
     running: BTreeMap<Subject, Told>,
     is_telling: bool,
+    /// For each page that has rules which no edge carries, one of them, and since when that has been so.
+    uncarried: BTreeMap<Subject, (Arc<Rule>, Time)>,
+    /// The latest rule or alert with each harm in an incident.
+    harmful: BTreeMap<Subject, BTreeMap<u64, Arc<Rule>>>,
 }
 
 impl Reconciler {
@@ -115,6 +128,8 @@ impl Reconciler {
             unheard,
             running,
             is_telling,
+            uncarried: BTreeMap::new(),
+            harmful: BTreeMap::new(),
         }
     }
 
@@ -133,6 +148,31 @@ impl Reconciler {
         let mut targets = bans.passed_over(ledger);
         let (first, others) = (targets.next()?, if targets.next().is_some() { " and others" } else { "" });
         Some(format!("it cannot ban {first}{others} as a whole, and no real edge blocks that"))
+    }
+
+    pub(crate) fn pages(&self) -> bool {
+        matches!(self.style, Style::Incidents | Style::Chat(_))
+    }
+
+    /// Takes all the rules that no edge carries now. The ledger does not know of that, and has no event for it.
+    pub(crate) fn handle_uncarried(&mut self, rules: Vec<Arc<Rule>>, now: Time) {
+        let before = std::mem::take(&mut self.uncarried);
+        for rule in rules {
+            let subject = Subject::page(&rule);
+            match before.get(&subject).filter(|(known, _)| known.id() == rule.id()) {
+                _ if self.takes_event_of(&rule) => {}
+                Some((_, since)) => _ = self.uncarried.insert(subject, (rule, *since)),
+                None => _ = self.uncarried.entry(subject).or_insert((rule, now)),
+            }
+        }
+        self.watched.extend(self.uncarried.keys().cloned());
+    }
+
+    /// A rule of a page's that no edge carries, though the edges have had their time.
+    fn overdue<'a>(&self, subject: &Subject, ledger: &'a Ledger, now: Time) -> Option<&'a Arc<Rule>> {
+        let (rule, _) =
+            self.uncarried.get(subject).filter(|(_, since)| now.ms_since(*since) >= INSTALLED_WITHIN_MS)?;
+        ledger.standing(rule.target(), rule.id())
     }
 
     /// The calls to make now, in order. They are returned again until they have begun.
@@ -178,8 +218,9 @@ impl Reconciler {
                 self.place = events.iter().map(|it| it.sequence).fold(self.place, u64::max)
             }
             Call::Sync(gap) => self.skip_to(gap.through, gap.is_restore),
-            Call::Switch(Switch { print, record, .. }) => {
-                let heard = print.or(record.heard);
+            Call::Switch(Switch { print, record, says_uncarried, .. }) => {
+                let flipped = if says_uncarried.load(Ordering::Relaxed) { UNCARRIED } else { 0 };
+                let heard = print.map(|print| print ^ flipped).or(record.heard);
                 return Some(Told { has_ended: true, heard, ..*record });
             }
         }
@@ -292,6 +333,9 @@ impl Reconciler {
             self.unheard
                 .extend(begun.map(|event| (Subject::Target(event.rule.target()), event.rule.clone())));
         } else {
+            for rule in rules.iter().filter(|rule| rule.incident.is_some() && harm(rule) != 0) {
+                self.harmful.entry(Subject::page(rule)).or_default().insert(harm(rule), Arc::clone(rule));
+            }
             subjects.extend(
                 rules.into_iter().filter(|rule| !self.takes_event_of(rule)).map(|rule| Subject::page(rule)),
             );
@@ -340,7 +384,7 @@ impl Reconciler {
         let is_news =
             |rule: &Rule| last.is_none_or(|last| !last.is_on && last.called_at <= rule.acknowledged_at);
         let unheard = self.unheard.get(subject).filter(|rule| is_incident || is_news(rule)).cloned();
-        let rule = match self.wish(subject, ledger) {
+        let mut rule = match self.wish(subject, ledger) {
             Wish::On(rule) => Some(rule),
             Wish::Wait if was_on && (heard.is_some() || !is_incident || unheard.is_none()) => {
                 self.watched.insert(subject.clone());
@@ -349,6 +393,8 @@ impl Reconciler {
             Wish::Wait | Wish::Off => unheard,
         };
         let is_on = rule.is_some();
+        let harms_told = heard.filter(|_| was_on).unwrap_or(0) & (HARMS[0] | HARMS[1]);
+        rule = self.untold_harm(subject, harms_told, ledger).filter(|_| is_on).or(rule);
         let like = |is_on| if is_on { Strays::Ons } else { Strays::Offs };
         let unseen = last.filter(|last| !last.has_ended).map(|last| (like(last.is_on), last.called_at));
         let stray = (unseen.into_iter().chain(last.and_then(|last| last.stray)))
@@ -365,10 +411,21 @@ impl Reconciler {
         self.watched.extend(stray.map(|_| subject.clone()));
         // An incident is told again only as it gets graver, however many attacks it has.
         let print = rule.as_deref().map(|rule| match subject {
-            Subject::Incident(id) => ledger.incident(id).map_or(0, |it| it.worst as u64),
+            Subject::Incident(id) => {
+                ledger.gravity_of(id).map_or(0, |it| it as u64) | harms_told | harm(rule)
+            }
             _ => print(rule),
         });
-        let has_changed = is_incident && is_on && print != heard;
+        let (is_news, has_heard_uncarried) = match (subject, print.zip(heard)) {
+            (_, None) => (true, false),
+            (Subject::Incident(_), Some((print, heard))) => {
+                (print & GRAVITY > heard & GRAVITY || print & !GRAVITY & !heard != 0, heard & UNCARRIED != 0)
+            }
+            (_, Some((print, heard))) => ((print ^ heard) & !UNCARRIED != 0, print != heard),
+        };
+        let overdue = self.overdue(subject, ledger, now).filter(|_| is_on && was_on && !is_news);
+        let has_changed = is_incident && is_on && (is_news || (overdue.is_some() && !has_heard_uncarried));
+        rule = overdue.cloned().or(rule);
         let record = Told {
             is_on,
             called_at: now,
@@ -379,7 +436,17 @@ impl Reconciler {
             kept_through: if is_incident { ledger.last_event() } else { 0 },
         };
         let is_due = is_on != was_on || has_changed || unseen.is_some() || is_repeat_due;
-        is_due.then(|| Switch { subject: subject.clone(), rule, print, record })
+        is_due.then(|| Switch { subject: subject.clone(), rule, print, says_uncarried: false.into(), record })
+    }
+
+    fn untold_harm(&mut self, subject: &Subject, told: u64, ledger: &Ledger) -> Option<Arc<Rule>> {
+        let mut untold = self.harmful.get(subject)?.iter().filter(|(bit, _)| told & **bit == 0);
+        let found =
+            untold.find_map(|(bit, it)| ledger.standing(it.target(), it.id()).filter(|it| harm(it) == *bit));
+        if found.is_none() {
+            self.harmful.remove(subject);
+        }
+        found.cloned()
     }
 
     fn wish(&self, subject: &Subject, ledger: &Ledger) -> Wish {
@@ -416,6 +483,16 @@ impl Reconciler {
             ),
         };
         ledger.hooks().told.get(&self.hook)?.get(subject).copied().filter(is_own)
+    }
+}
+
+/// The bit for a flood that is not blocked, the one for a blackhole, or zero.
+fn harm(rule: &Rule) -> u64 {
+    match rule.is_alert() {
+        _ if rule.ending.is_some() || rule.is_lifted() => 0,
+        true if rule.dropped_by().is_none() => HARMS[0],
+        false if rule.filter.step() == Mitigation::Blackhole => HARMS[1],
+        _ => 0,
     }
 }
 

@@ -1,5 +1,6 @@
 //! Posts an event to a URL.
 
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use floodwall_config::{HookFormat, HookUrl, Secrets};
@@ -105,6 +106,13 @@ impl Webhook {
                     }
                 }
                 let (ends, news) = (join_all(ends).await, for_people(&events, sender).await?);
+                let told = calls.iter().filter_map(|call| match call {
+                    Call::Switch(switch) if switch.rule.is_some() => Some(switch),
+                    _ => None,
+                });
+                for (switch, (_, reach)) in told.zip(&news) {
+                    switch.says_uncarried.store(*reach == Reach::None, Ordering::Relaxed);
+                }
                 let body = match format {
                     HookFormat::Slack => message::slack(&news, &ends, dashboard),
                     _ => message::pagerduty(&first.subject, news.first(), dashboard, token),

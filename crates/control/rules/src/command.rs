@@ -72,6 +72,8 @@ pub enum Command {
     Dismiss(Vec<(IpNet, Time)>),
     /// Raises alerts for these floods, or renews their figures.
     Sight(Vec<Sighting>),
+    /// Gives these rules these automatic matches, since the orders that stop their floods are about to end.
+    Inherit(Vec<(IpNet, RuleId, u64, Matching)>),
 }
 
 /// A rule, named by its target, id and version, and its next step.

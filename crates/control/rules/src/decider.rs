@@ -93,7 +93,7 @@ pub(crate) struct RuleTracker {
     pub(crate) proved_in: Epoch,
     pub(crate) standing: Standing,
     /// The latest crossing that the rule answers. It matters if the rule's end is already on its way.
-    last_crossing: Option<Crossing>,
+    pub(crate) last_crossing: Option<Crossing>,
 }
 
 impl RuleTracker {

@@ -9,7 +9,7 @@ use floodwall_model::{Abilities, Epoch, Instant, NodeName, Plan, Role, Time, Vol
 use floodwall_wire::edge::{EdgeReport, INSTALLATIONS, Lacks};
 use ipnet::IpNet;
 
-use crate::{Context, Rule};
+use crate::{Context, Ledger, Rule};
 
 /// An enforcer reports every second; after this long it is taken to be out of reach.
 const REACH: Duration = Duration::from_secs(3);
@@ -83,6 +83,20 @@ impl Edge {
             return Some(false);
         }
         self.version().map(|version| version >= rule.version)
+    }
+
+    /// How many rules it has said are not wholly in effect.
+    pub(crate) fn lacking(&self, ledger: &Ledger) -> usize {
+        match &self.lacks {
+            Lacks::All => ledger.rules().len(),
+            Lacks::Only(targets) => targets.len().min(ledger.rules().len()),
+        }
+    }
+
+    /// Whether it had any part of a rule in effect when it last reported. The ledger speaks for one that has not.
+    pub(crate) fn carries(&self, rule: &Rule) -> bool {
+        self.has(rule).unwrap_or(rule.installed_at.is_some())
+            || self.parts.binary_search_by_key(&rule.target(), |part| part.target).is_ok()
     }
 
     /// Since when it has had a rule in effect.

@@ -7,6 +7,7 @@
 use floodwall_account::{Account, DUE_SECONDS, Terms};
 use floodwall_model::{Abilities, Epoch, Escalation, Filter, Mitigation, Row, Threshold, Volume};
 
+use crate::verdict::obstacle;
 use crate::{Context, Measure, Order, Origin, Rule, order};
 
 /// A flood must be over a size for this many seconds in a row. A backlog or a late report swells only one or two.
@@ -71,7 +72,9 @@ pub(crate) fn due_step(
     let recent: Vec<_> = (now - RECENT_SECONDS..now).map(size).collect();
     let lasting = recent.windows(UP_SECONDS).map(|run| run.iter().fold(run[0], |a, b| a.zip(*b, u64::min)));
     let up = lasting.map(|size| (steps.step_for(size), size)).max_by_key(|(step, _)| step.strength());
-    if let Some(up) = up.filter(|(up, _)| up.strength() > step.strength()) {
+    if let Some(up) =
+        up.filter(|(up, _)| up.strength() > step.strength() && obstacle(context.plan, target).is_none())
+    {
         return Some(up);
     }
     steps.threshold(step).size()?;

@@ -1,5 +1,6 @@
 //! Following new rules until every edge has them, with work in proportion to how many are new.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -65,6 +66,29 @@ impl Decider {
     pub fn stalled_edges(&self, now: Time) -> impl Iterator<Item = &NodeName> {
         let edges = self.edges.by_name.iter();
         edges.filter(move |(_, edge)| edge.is_stalled(self.installations.last_change, now)).map(|it| it.0)
+    }
+
+    /// How many rules each edge in reach says that it lacks, whether it has lost them or never had them.
+    pub fn lacking_rules(&self, context: Context<'_>) -> impl Iterator<Item = (&NodeName, usize)> {
+        let in_reach = self.edges.by_name.iter().filter(move |(_, edge)| edge.is_reachable(context.instant));
+        in_reach.map(move |(name, edge)| (name, edge.lacking(context.ledger)))
+    }
+
+    /// The rules that no edge carries.
+    pub fn uncarried_rules(&self, Context { ledger, .. }: Context<'_>) -> Vec<Arc<Rule>> {
+        let mut edges = Vec::from_iter(self.edges.by_name.values());
+        edges.sort_by_key(|edge| (edge.lacking(ledger), Reverse(edge.version())));
+        if edges
+            .first()
+            .is_some_and(|best| best.lacking(ledger) == 0 && best.version() >= Some(ledger.version()))
+        {
+            return Vec::new();
+        }
+        ledger
+            .rules()
+            .filter(|rule| !rule.is_lifted() && !edges.iter().any(|edge| edge.carries(rule)))
+            .cloned()
+            .collect()
     }
 
     /// When a new rule was committed, if that was well after its proposal. This controller's own news may have

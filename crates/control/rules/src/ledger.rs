@@ -18,7 +18,7 @@ mod vetoes;
 
 pub use attacks::Attacks;
 pub(crate) use automatic::{ALERTS, HOLD_SECONDS};
-pub use hooks::{HookNews, Hooks, Strays, Subject, Told};
+pub use hooks::{HookNews, Hooks, Setbacks, Strays, Subject, Told};
 pub use incidents::{Gravity, Incident};
 pub(crate) use notes::Notes;
 pub(crate) use operator::MOST_ORDERS;
@@ -92,7 +92,7 @@ impl Ledger {
             Command::Describe(descriptions) => self.describe(descriptions),
             Command::Quiet(ended) => self.expire(ended, at, &EndedBy::Quiet),
             Command::Evict(ended) => self.expire(ended, at, &EndedBy::Plan(Unblocked::Budget)),
-            Command::Lift(_) | Command::Sift(_) if self.is_paused() => {}
+            Command::Lift(_) | Command::Sift(_) | Command::Inherit(_) if self.is_paused() => {}
             Command::Lift(rules) => self.note_each(rules, at, &Change::Lifted, plan),
             Command::Restore(rules) => self.note_each(rules, at, &Change::Restored, plan),
             Command::Escalate(_) if self.is_paused() => {}
@@ -104,6 +104,7 @@ impl Ledger {
             Command::Peaked(rules) => self.peaked(rules, at),
             Command::Narrow(rules) => self.narrow(rules, at, plan),
             Command::Sift(rules) => self.sift(rules, at),
+            Command::Inherit(rules) => self.inherit_orders(rules, at),
             Command::Expire => self.expire_orders(at, plan),
             Command::Answered(alerts) => self.answered(alerts, at),
             Command::Block(block) => return self.block(block, false, at, plan).map(Some),

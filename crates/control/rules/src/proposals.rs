@@ -22,6 +22,7 @@ impl Decider {
                 Self::abilities,
                 Self::enlargements,
                 Self::answered_alerts,
+                Self::inheritances,
             ];
             commands.extend(records.into_iter().filter_map(|record| record(self, context)));
             commands.extend(self.unnoted.command(context));

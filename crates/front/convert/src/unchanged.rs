@@ -8,6 +8,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const CHANGED: &str = "has changed, so its step in the converter must change too";
+/// The fields that no release reads any more. An incident's `worst` only stood for what its pages had said, which the hooks keep.
+const DISUSED: [&str; 1] = ["worst"];
 
 /// A value whose fields and variants have kept their names. Their order may have changed, and a new field gets its
 /// `#[serde(default)]`, or `None`.
@@ -56,7 +58,9 @@ fn tree(value: &impl Serialize) -> Value {
 fn is_kept(old: &Value, new: &Value) -> bool {
     match (old, new) {
         (Value::Map(old), Value::Map(new)) => {
-            old.iter().all(|(name, old)| new.iter().any(|(key, new)| key == name && is_kept(old, new)))
+            let mut used =
+                old.iter().filter(|(name, _)| name.as_text().is_none_or(|it| !DISUSED.contains(&it)));
+            used.all(|(name, old)| new.iter().any(|(key, new)| key == name && is_kept(old, new)))
         }
         (Value::Array(old), Value::Array(new)) => {
             old.len() == new.len() && old.iter().zip(new).all(|(old, new)| is_kept(old, new))

@@ -249,6 +249,13 @@ impl Ledger {
     /// Brings the attacks into line with a rule or an alert that has just begun, changed or ended.
     pub(super) fn follow(&mut self, rule: &Rule, at: Time) {
         let slot = slot_of(rule);
+        // An operator's orders can keep a rule long after its incident. A flood that returns then is a new attack, and pages.
+        let lapsed = self.attacks.of(rule).filter(|attack| {
+            attack.only_ordered_since.is_some()
+                && !rule.filter.classes.is_empty()
+                && attack.incident.as_ref().is_some_and(|id| !self.is_incident_open(id))
+        });
+        let lapsed = lapsed.cloned().inspect(|it| self.attacks.renew(&[(it.target, it.id.clone())], at));
         let mut attack = self.attacks.of(rule).map(|attack| Attack::clone(attack)).unwrap_or_else(|| {
             self.attacks.unowned.push(slot);
             Attack::begun_by(rule, self.attacks.first_free_second(rule))
@@ -261,6 +268,7 @@ impl Ledger {
         }
         let is_only_ordered = !rule.orders.is_empty() && rule.filter.classes.is_empty();
         attack.only_ordered_since = is_only_ordered.then(|| attack.only_ordered_since.unwrap_or(at));
+        lapsed.inspect(|it| attack.incident.clone_from(&it.incident));
         let incident = attack.incident.clone();
         self.attacks.put(attack);
         if let Some((id, Ending { by: EndedBy::Operator { .. }, .. })) = incident.zip(rule.ending.as_ref()) {

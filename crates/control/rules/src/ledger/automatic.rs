@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{Crossing, Filter, Fingerprint, Matching, Mitigation, Plan, Row, RuleId, Time};
+use floodwall_model::{
+    ClassSet, Crossing, Filter, Fingerprint, Matching, Mitigation, Plan, Row, RuleId, Time,
+};
 use ipnet::IpNet;
 
 use crate::rule::add_crossed;
@@ -168,6 +170,28 @@ impl Ledger {
                 rule.origin = Origin::Cover;
             }
         });
+    }
+
+    /// The rules that may have an order which ends by some time.
+    pub(crate) fn expiring_by(&self, by: Time) -> impl Iterator<Item = &Arc<Rule>> {
+        self.tail
+            .expiries
+            .iter()
+            .take_while(move |(until, _)| *until <= by)
+            .filter_map(|(_, target)| self.rule(*target))
+    }
+
+    pub(super) fn inherit_orders(&mut self, rules: &[(IpNet, RuleId, u64, Matching)], at: Time) {
+        for (target, id, version, matching) in rules {
+            if let Some(rule) = self.rule(*target).filter(|rule| rule.id() == id && rule.version == *version)
+            {
+                let change = match matching.classes.without(rule.filter.classes) {
+                    ClassSet::NONE => Change::Refitted(matching.selectors().collect()),
+                    added => Change::Widened { added },
+                };
+                self.change(*target, at, change, |rule| rule.filter.set_matching(matching.clone()));
+            }
+        }
     }
 
     /// Ends the rules and alerts for which rule `id` now stands. Edges see that and the rule's own change as one.

@@ -18,6 +18,22 @@ pub struct Hooks {
     pub told: BTreeMap<String, BTreeMap<Subject, Told>>,
     /// Rises whenever a call is put in doubt behind the leader's back, or a rule goes to another incident with no event.
     pub doubts: u64,
+    #[serde(default)]
+    pub setbacks: BTreeMap<String, Setbacks>,
+}
+
+/// What a hook's failed calls mean for later. Each has the time until which it counts, and its cause.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Setbacks {
+    pub given_up: Option<(Time, String)>,
+    /// The receiver has asked not to be called.
+    pub deferred: Option<(Time, String)>,
+}
+
+impl Setbacks {
+    pub fn join(self, other: Self) -> Self {
+        Self { given_up: self.given_up.max(other.given_up), deferred: self.deferred.max(other.deferred) }
+    }
 }
 
 /// What a hook can switch on and off.
@@ -86,6 +102,7 @@ pub enum HookNews {
     Calls(String, Vec<(Subject, Told)>),
     /// They have ended, perhaps on a controller that no longer leads.
     Ends(String, Vec<(Subject, Told)>),
+    Setbacks(String, Setbacks),
 }
 
 impl Ledger {
@@ -148,6 +165,11 @@ impl Ledger {
                 let may_be_configured =
                     |hook: &String| each().any(|names| names.is_none_or(|names| names.contains(hook)));
                 self.journal.progress.hooks.retain(|hook, _| may_be_configured(hook));
+                hooks.setbacks.retain(|hook, _| may_be_configured(hook));
+            }
+            HookNews::Setbacks(hook, new) => {
+                let known = hooks.setbacks.remove(hook).unwrap_or_default();
+                hooks.setbacks.insert(hook.clone(), known.join(new.clone()));
             }
             HookNews::Trouble(trouble) => hooks.trouble.clone_from(trouble),
             HookNews::Calls(hook, calls) => {

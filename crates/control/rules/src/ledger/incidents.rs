@@ -39,9 +39,8 @@ pub struct Incident {
     pub customer: String,
     pub first_target: IpNet,
     pub began_at: Time,
-    /// How many attacks it has had, and the most that any has needed a person.
+    /// How many attacks it has had.
     pub attacks: u64,
-    pub worst: Gravity,
     /// Its page is not resolved yet.
     pub is_paged: bool,
     /// While none of its attacks goes on: when the last ended, and when it is next looked at.
@@ -120,14 +119,13 @@ impl Incidents {
                 break id;
             }
         };
-        let (customer, worst) = (customer.to_owned(), Gravity::Filtered);
+        let customer = customer.to_owned();
         self.open.insert(customer.clone(), id.clone());
         let incident = Incident {
             customer,
             first_target,
             began_at,
             attacks: 0,
-            worst,
             is_paged: false,
             lull: None,
             rules: 0,
@@ -141,6 +139,7 @@ impl Incidents {
     /// Takes an attack that has begun, changed or ended, and puts it in its customer's incident.
     pub(super) fn follow(&mut self, before: Option<&Attack>, attack: &mut Attack) {
         let Some(former) = attack.incident.clone() else { return };
+        let before = before.filter(|it| it.incident.is_some());
         if let Some((holders, held)) = self.holders.get_mut(&former).zip(before.and_then(holder)) {
             let since = attack.ended_at.or(attack.only_ordered_since).unwrap_or(attack.began_at);
             if let Some(incident) = self.by_id.get_mut(&former).filter(|_| holders.remove(&held)) {
@@ -167,7 +166,7 @@ impl Incidents {
         if let Some(held) = holder(attack).filter(|_| goes_on) {
             self.set_lull(&id, None);
             self.by_id.entry(id.clone()).and_modify(|it| {
-                (it.is_paged, it.worst) = (true, it.worst.max(held.0.0));
+                it.is_paged = true;
                 match attack.is_alert {
                     true => it.alerted_at = it.alerted_at.max(attack.began_at),
                     false => it.rules += 1,
@@ -230,6 +229,11 @@ impl Ledger {
         self.incident(id)
             .and_then(|it| self.attacks.incidents.open.get(&it.customer))
             .is_some_and(|open| **open == *id)
+    }
+
+    /// That of its gravest attack that goes on.
+    pub fn gravity_of(&self, incident: &str) -> Option<Gravity> {
+        Some(self.attacks.incidents.holders.get(incident)?.first()?.0.0)
     }
 
     /// The rule or alert of its gravest attack that goes on.

@@ -148,8 +148,8 @@ impl Counts {
             if let Some(alert) = ledger.alert(target) {
                 let count =
                     self.alerts.entry(target).or_insert_with(|| Count::new(alert, alert.detected_at.epoch()));
-                let terms = terms::terms(alert, &Default::default(), context.plan);
                 epochs.iter().for_each(|epoch| {
+                    let terms = terms::terms(alert, &Default::default(), terms::plan_in(*epoch, context));
                     count.note(*epoch, account.judge(target, *epoch, &terms), context.now.epoch())
                 });
                 let due = context.now.epoch() - DUE_SECONDS;
@@ -196,7 +196,12 @@ impl Counts {
         // Earlier seconds may be those of the target's last rule.
         let first = rule.detected_at.epoch().min(count.last_over());
         for (epoch, total) in seconds.filter(|(epoch, _)| *epoch >= first) {
-            let verdict = totals::join(count.judge(account, (target, epoch), &terms), total);
+            let earlier = (epoch < context.plan.from)
+                .then(|| terms::terms(rule, context.ledger.notes(target), terms::plan_in(epoch, context)));
+            let verdict = totals::join(
+                count.judge(account, (target, epoch), earlier.as_ref().unwrap_or(&terms)),
+                total,
+            );
             if total.is_some_and(|total| *total != Verdict::Quiet) {
                 count.siftable.remove(epoch..epoch + 1);
             }

@@ -1,11 +1,11 @@
 //! The limits that a rule's or an alert's traffic must be under.
 
 use floodwall_account::{Ceiling, Terms, Wide};
-use floodwall_model::{ClassLimit, ClassSet, Level, Limit, Plan, Row};
+use floodwall_model::{ClassLimit, ClassSet, Epoch, Level, Limit, Plan, Row};
 use ipnet::IpNet;
 
 use crate::ledger::Notes;
-use crate::{Origin, Rule, policy};
+use crate::{Context, Origin, Rule, policy};
 
 /// What an operator's rule stops whole is no part of a flood that has widened it.
 pub(super) fn terms(rule: &Rule, notes: &Notes, plan: &Plan) -> Terms {
@@ -14,6 +14,11 @@ pub(super) fn terms(rule: &Rule, notes: &Notes, plan: &Plan) -> Terms {
         ceilings.iter_mut().for_each(|it| it.on.classes = it.on.classes.without(own));
     }
     Terms { ceilings, flooded: rule.filter.classes | rule.filter.touched(), peak: notes.peak(rule) }
+}
+
+/// The plan whose limits a second is judged by. The newest is committed some seconds before it takes effect.
+pub(super) fn plan_in(epoch: Epoch, context: Context<'_>) -> &Plan {
+    if epoch >= context.plan.from { context.plan } else { context.plans.at(epoch) }
 }
 
 /// `None` for a host's rule.
@@ -48,13 +53,13 @@ fn sum(one: Limit, other: Limit) -> Limit {
 /// The limit on all of a rule's traffic, or the tightest that any of a cover's floods crossed.
 pub(crate) fn overall_limit(rule: &Rule, plan: &Plan) -> Option<Limit> {
     let overall = ceilings(rule, plan).into_iter().filter(|it| it.on.classes == ClassSet::ALL);
-    overall.map(|it| it.on.limit).reduce(Limit::tighter)
+    overall.filter(|it| it.each.is_none() || it.is_crossed).map(|it| it.on.limit).reduce(Limit::tighter)
 }
 
 /// The limits that a rule's traffic must be under.
 ///
 /// A cover stands for as long as its floods' own rules would, and its innocent addresses must not add up to hold it. So
-/// each host or subnet inside it is held to the limits that those rules would have.
+/// each host or subnet inside it is held to the limits in force, whichever of them its floods first crossed.
 fn ceilings(rule: &Rule, plan: &Plan) -> Vec<Ceiling> {
     let target = rule.target();
     let Some(row) = plan.customers.row_around(target) else {
@@ -73,15 +78,23 @@ fn ceilings(rule: &Rule, plan: &Plan) -> Vec<Ceiling> {
     let chosen = row.chosen_limit(target).tighter(total.unwrap_or(Limit::NONE));
     if is_cover(rule) {
         let mut ceilings = vec![overall(chosen, None)];
-        for crossed in rule.crossed.iter().filter(|it| !it.is_of_total()) {
-            let limit = if is_by_chosen { as_raised(crossed, row) } else { crossed.limit };
-            let each =
-                if crossed.classes == ClassSet::ALL { level_of(limit, row) } else { Some(Level::Host) };
-            ceilings.push(ceiling(ClassLimit { limit, ..*crossed }, each));
+        for level in [Level::Host, Level::Subnet] {
+            let on = ClassLimit { classes: ClassSet::ALL, limit: row.limits.chosen(level) };
+            let is_crossed = rule.crossed.contains(&on)
+                || rule
+                    .evidence
+                    .as_ref()
+                    .is_some_and(|it| (it.level, it.limit.classes) == (level, on.classes));
+            ceilings.push(Ceiling { on, each: Some(level), is_crossed });
         }
-        let hosts = Some(Level::Host);
-        if ceilings.iter().any(|it| it.each == hosts) {
-            ceilings.extend(by_class(hosts).chain([overall(row.limits.chosen(Level::Host), hosts)]));
+        ceilings.extend(by_class(Some(Level::Host)));
+        for crossed in rule.crossed.iter().filter(|it| !is_by_chosen && !it.is_of_total()) {
+            let each = if crossed.classes == ClassSet::ALL {
+                level_of(crossed.limit, row)
+            } else {
+                Some(Level::Host)
+            };
+            ceilings.push(ceiling(*crossed, each));
         }
         return ceilings;
     }
@@ -98,7 +111,7 @@ fn ceilings(rule: &Rule, plan: &Plan) -> Vec<Ceiling> {
     [overall(limit, None)].into_iter().chain(by_class(None).filter(|_| is_host)).collect()
 }
 
-/// The narrowest level that a limit may be of. Rules do not record that, and a wider one only holds a cover longer.
+/// The narrowest level that a converted rule's limit may be of. Rules do not record that, and a wider one only holds a cover longer.
 fn level_of(limit: Limit, row: &Row) -> Option<Level> {
     let may_be = |chosen: Limit| chosen != Limit::NONE && chosen.tighter(limit) == limit;
     [Level::Host, Level::Subnet].into_iter().find(|level| may_be(row.limits.chosen(*level)))
@@ -107,13 +120,4 @@ fn level_of(limit: Limit, row: &Row) -> Option<Level> {
 /// Whether a rule stands for floods on other targets, even if an operator has taken it over.
 fn is_cover(rule: &Rule) -> bool {
     rule.origin == Origin::Cover || rule.evidence.as_ref().is_some_and(|proof| proof.target != rule.target())
-}
-
-/// A limit that was crossed, or the row's tightest of that kind if they have all been raised above it.
-fn as_raised(crossed: &ClassLimit, row: &Row) -> Limit {
-    let overall =
-        Level::ALL.map(|level| ClassLimit { classes: ClassSet::ALL, limit: row.limits.chosen(level) });
-    let alike = overall.iter().chain(&row.limits.by_class).filter(|limit| limit.classes == crossed.classes);
-    let Limit { pps, bps } = alike.map(|limit| limit.limit).fold(Limit::NONE, Limit::tighter);
-    Limit { pps: pps.max(crossed.limit.pps), bps: bps.max(crossed.limit.bps) }
 }

@@ -6,7 +6,7 @@ use floodwall_account::{Account, DUE_SECONDS, Verdict};
 use floodwall_model::{Epoch, Plan, Row, ShardId};
 use ipnet::IpNet;
 
-use super::terms::terms;
+use super::terms::{plan_in, terms};
 use crate::{Context, Rule};
 
 #[derive(Debug, Default)]
@@ -56,13 +56,16 @@ impl Totals {
             }
         }
         let judge = |(row, rules): (&Row, Vec<&'a Rule>)| {
-            let total = (&*row.customer, row.limits.total()?);
+            let newest = row.limits.total()?;
             let terms =
                 Vec::from_iter(rules.iter().map(|rule| terms(rule, ledger.notes(rule.target()), plan)));
             let verdict = |&epoch: &Epoch| {
                 // Until a target was picked, its traffic was part of what the rules left.
                 let standing = rules.iter().zip(&terms).filter(|(rule, _)| rule.detected_at.epoch() <= epoch);
                 let standing = Vec::from_iter(standing.map(|(rule, terms)| (rule.target(), terms)));
+                let then = row_with_total(row.prefix, plan_in(epoch, context))
+                    .filter(|it| it.customer == row.customer);
+                let total = (&*row.customer, then.and_then(|it| it.limits.total()).unwrap_or(newest));
                 let verdict = account.judge_total(total, epoch, &standing);
                 for (target, _) in standing.iter().filter(|_| verdict == Verdict::Flood) {
                     account.handle_flood(*target, epoch - 1..=epoch);

@@ -2,6 +2,7 @@
 
 use floodwall_model::{Class, ClassSet, Crossing, Filter, Level};
 use floodwall_rules::{Command, Progress};
+use floodwall_wire::drops::Drops;
 
 use crate::budget::with_budget;
 use crate::quiet::{assert_goes_on_time, assert_held};
@@ -146,4 +147,35 @@ fn a_cover_notes_the_floods_that_never_had_a_rule_if_there_is_a_hook() {
     rig.pass(1, &Second::quiet());
     assert_eq!(noted(&rig), ["10.0.0.6", "10.0.0.7"]);
     assert_eq!(rig.ledger.version(), version, "the edges have nothing to change");
+}
+
+#[test]
+fn a_cover_is_held_by_what_a_cut_off_edge_dropped_or_hid_for_the_rules_that_it_replaced() {
+    for is_counted in [true, false] {
+        let (mut rig, host) = (with_budget(1, &["10.0.0.4/32"]), net("10.0.0.4/32"));
+        rig.pass(5, &Second::quiet().dropped([Some(2 * LIMIT), Some(0)]));
+        let (versions, cut_in) = ([rig.ledger.version(); 2], rig.now.epoch());
+        rig.flood("10.0.0.7/32", Class::Ntp);
+        rig.pass(85, &Second::quiet().dropped([None, Some(0)]));
+        for epoch in cut_in..rig.now.epoch() {
+            let filters = Vec::from_iter(is_counted.then(|| dropped(host, 2 * LIMIT, 0, Default::default())));
+            let uncounted = Vec::from_iter((!is_counted).then_some(host));
+            let drops = Drops { epoch, is_whole: true, versions, filters, uncounted, ..Drops::default() };
+            rig.account().handle_drops(&"edge-0".into(), &drops);
+        }
+        assert_eq!(rig.targets(), [COVER]);
+        assert_goes_on_time(&mut rig, &Second::quiet());
+    }
+}
+
+#[test]
+fn a_cover_follows_a_host_limit_that_is_lowered() {
+    let lowered = || {
+        let (mut rig, mut rows) = (covered(1), rows());
+        rows[0].limits.host = limit(LIMIT / 4);
+        rig.replan(|plan| plan.customers = rows.into());
+        rig
+    };
+    assert_held(&mut lowered(), &Second::quiet().dropped([Some(LIMIT / 2), Some(0)]));
+    assert_goes_on_time(&mut lowered(), &Second { hosts: 100, ..Second::seen(&[(Class::Udp, 2 * LIMIT)]) });
 }

@@ -2,7 +2,7 @@
 
 use floodwall_model::Mitigation::{Blackhole, Divert, Filter};
 use floodwall_model::{Abilities, Action, Class, Escalation, Mitigation, Row, Threshold};
-use floodwall_rules::Command;
+use floodwall_rules::{Block, Command};
 
 use crate::rig::*;
 
@@ -150,4 +150,12 @@ fn a_blackholed_rule_stays_inside_the_cover_that_replaces_its_neighbours() {
     }
     assert_eq!(rig.targets(), ["10.0.0.4/30", VICTIM]);
     assert_eq!([VICTIM, "10.0.0.4/30"].map(|target| rig.rule(target).filter.step()), [Blackhole, Filter]);
+}
+
+#[test]
+fn a_flood_on_an_operators_rule_takes_no_further_step_once_the_plan_is_alert_only() {
+    let mut rig = flooded();
+    rig.apply(Command::Block(Block::new(net(VICTIM), Class::Icmp.into(), None, "bob"))).unwrap();
+    rig.replan(|plan| plan.policy.alert_only = true);
+    assert_eq!(step_after(&mut rig, 10, &seen(500)), Filter);
 }

@@ -5,6 +5,7 @@ mod budget;
 mod covers;
 mod edges;
 mod escalation;
+mod expiry;
 mod fingerprints;
 mod operator;
 mod provisional;

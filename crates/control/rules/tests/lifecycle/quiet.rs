@@ -592,3 +592,14 @@ fn a_reload_gives_a_rule_in_force_its_rows_hold_and_takes_that_away_again() {
         assert!(seconds.contains(&(30 + rig.lasts(&Second::quiet()).unwrap())));
     }
 }
+
+#[test]
+fn seconds_before_a_raised_limit_takes_effect_are_judged_by_the_old_one() {
+    let (mut rig, flood) = (Rig::flooded(), Second::seen(&[(Class::Udp, 2 * LIMIT)]));
+    rig.pass(10, &flood);
+    let (mut rows, from) = (rows(), rig.now.epoch() + 6);
+    rows[0].limits.host = limit(5 * LIMIT);
+    rig.replan(|plan| (plan.customers, plan.from) = (rows.into(), from));
+    rig.pass(6, &flood);
+    assert_goes_on_time(&mut rig, &flood);
+}

@@ -142,7 +142,7 @@ impl Second {
     }
 }
 
-fn dropped(target: IpNet, count: u64, backlog: u64, total: Total) -> Dropped {
+pub(crate) fn dropped(target: IpNet, count: u64, backlog: u64, total: Total) -> Dropped {
     let counter = Counter {
         scope: Scope::WHOLE,
         added: packets(count),

@@ -1,4 +1,5 @@
-use floodwall_rules::Unblocked;
+use floodwall_model::{Abilities, Class, Plans};
+use floodwall_rules::{Measure, Unblocked};
 
 use super::*;
 
@@ -175,5 +176,87 @@ fn an_alert_that_keeps_coming_back_is_one_page_and_a_later_block_is_another() {
         let next = format!("i{}", rig.now.0);
         rig.flood(HOST, &[]);
         rig.expect(&[("trigger", &next)]);
+    }
+}
+
+#[test]
+fn a_page_is_updated_once_for_a_rule_that_no_edge_has_carried_for_three_seconds() {
+    for mut rig in pager_and_chat() {
+        rig.flood(HOST, &[]);
+        rig.flood(SUBNET, &[]);
+        rig.expect(&[("trigger", FIRST)]);
+        let lost = vec![rig.ledger.rule(HOST.parse().unwrap()).unwrap().clone()];
+        rig.reconciler.handle_uncarried(lost.clone(), rig.now);
+        assert_eq!(rig.calls(29, true), [""; 0]);
+        rig.reconciler.handle_uncarried(lost.clone(), rig.now);
+        let [call @ Call::Switch(switch)] = &rig.step(false)[..] else { panic!("no update") };
+        assert_eq!(switch.rule.as_ref(), lost.first());
+
+        switch.says_uncarried.store(true, Ordering::Relaxed);
+        let ends = vec![(switch.subject.clone(), rig.reconciler.handle_done(call).unwrap())];
+        rig.apply(Command::Hooked(HookNews::Ends("script".into(), ends)));
+        rig.fail_over();
+        for _ in 0..3 {
+            rig.reconciler.handle_uncarried(lost.clone(), rig.now);
+            assert_eq!(rig.calls(30, true), [""; 0]);
+        }
+    }
+}
+
+#[test]
+fn a_page_that_was_resolved_and_opened_again_is_updated_when_it_gets_as_grave_as_before() {
+    for mut rig in pager_and_chat() {
+        for _ in 0..2 {
+            rig.flood(HOST, &[]);
+            rig.expect(&[("trigger", FIRST)]);
+            rig.alert("198.18.1.1/32");
+            rig.expect(&[("trigger", FIRST)]);
+            rig.fall_quiet_on("198.18.1.1/32");
+            rig.withdraw(HOST);
+            rig.pass(6);
+            rig.expect(&[("resolve", FIRST)]);
+        }
+    }
+}
+
+#[test]
+fn a_flood_that_returns_to_a_rule_which_an_operator_has_kept_past_its_incident_pages_again() {
+    for mut rig in pager_and_chat() {
+        let (target, id) = (HOST.parse().unwrap(), floodwall_model::RuleId::from(HOST));
+        rig.flood(HOST, &[]);
+        rig.expect(&[("trigger", FIRST)]);
+        rig.apply(Command::Block(Block::new(target, Class::Ntp.into(), None, "operator")));
+        rig.apply(Command::Narrow(vec![(target, id.clone(), rig.ledger.version())]));
+        rig.pass(301);
+        rig.expect(&[("resolve", FIRST)]);
+
+        let next = format!("i{}", rig.now.epoch() * 1000);
+        let list =
+            vec![Decision::Widen { target, id, matching: ClassSet::ALL.into(), floods: Floods::default() }];
+        rig.apply(Command::Decide(Decisions { judged: rig.ledger.version(), list, settles: false }));
+        rig.ledger.follow_plans(&Plans::new(rig.plan.clone().into()), false, rig.now);
+        rig.expect(&[("trigger", &next)]);
+    }
+}
+
+#[test]
+fn a_blackhole_is_told_even_after_a_flood_that_was_not_blocked() {
+    for mut rig in pager_and_chat() {
+        rig.apply(Command::Abilities(Abilities::ALL));
+        rig.alert("198.18.1.1/32");
+        rig.expect(&[("trigger", FIRST)]);
+        rig.flood(HOST, &[]);
+        rig.expect(&[]);
+        let measures = vec![Measure::Step { step: Mitigation::Blackhole, is_forced: true }];
+        rig.apply(Command::Block(Block {
+            measures,
+            ..Block::new(HOST.parse().unwrap(), ClassSet::NONE, None, "admin")
+        }));
+        let [Call::Switch(Switch { rule: Some(told), .. })] = &rig.step(true)[..] else {
+            panic!("no update")
+        };
+        assert_eq!(told.filter.step(), Mitigation::Blackhole);
+        rig.fail_over();
+        rig.expect(&[]);
     }
 }
