@@ -443,3 +443,34 @@ tests:
             exp_annotations:
               summary: "Rules are not reaching every edge"
               runbook: docs/monitoring.md#floodwallrulesnotinstalled
+  - name: a lacking rule, a lack of routes and dead collectors alert while other floods are being blocked
+    interval: 10s
+    input_series:
+      - {series: 'floodwall_controller_lacking_rules{instance="c"}', values: 1x40}
+      - {series: 'floodwall_controller_install_seconds_count{instance="c"}', values: 0+5x40}
+      - {series: 'floodwall_controller_rules{instance="c"}', values: 18x40}
+      - {series: 'floodwall_controller_rule_budget{instance="c"}', values: 100x40}
+      - {series: 'floodwall_edge_routes{instance="enforcer-0"}', values: 90x40}
+      - {series: 'up{job="floodwall",role="collector",instance="collector-0"}', values: 0x40}
+    alert_rule_test:
+      - alertname: FloodwallRulesNotInstalled
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: "critical"}
+            exp_annotations:
+              summary: "Rules are not reaching every edge"
+              runbook: docs/monitoring.md#floodwallrulesnotinstalled
+      - alertname: FloodwallRuleBudgetLow
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: "warning"}
+            exp_annotations:
+              summary: "The rule budget is nearly spent"
+              runbook: docs/monitoring.md#floodwallrulebudgetlow
+      - alertname: FloodwallNoFlows
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: "critical"}
+            exp_annotations:
+              summary: "No collector receives any flow export"
+              runbook: docs/monitoring.md#floodwallnoflows

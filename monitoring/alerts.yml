@@ -29,7 +29,9 @@ groups:
   - name: floodwall-collecting
     rules:
       - alert: FloodwallNoFlows
-        expr: sum(rate(floodwall_collector_datagrams_total[1m])) == 0
+        expr: >-
+          sum(rate(floodwall_collector_datagrams_total[1m])) == 0
+          or max(up{job="floodwall", role="collector"}) == 0
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -194,6 +196,7 @@ groups:
             and on () (floodwall_ready{role="enforcer"} == 1 unless on (instance) floodwall:drained)
             and on () (floodwall_controller_stalled_edges == 0 and floodwall_controller_leads == 1)
           )
+          or max(floodwall_controller_lacking_rules) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -210,7 +213,9 @@ groups:
           runbook: docs/monitoring.md#floodwalledgefailing
       # Ordinary floods stop at nine tenths of the budget.
       - alert: FloodwallRuleBudgetLow
-        expr: max(floodwall_controller_rules / floodwall_controller_rule_budget) > 0.8
+        expr: >-
+          max(floodwall_controller_rules / floodwall_controller_rule_budget) > 0.8
+          or max(floodwall_edge_routes) / max(floodwall_controller_rule_budget) > 0.8
         for: 1m
         labels: {severity: warning}
         annotations:
