@@ -80,6 +80,7 @@ the sketch. The files follow the data's path.
 - [Reconciling real edges](edges.md)
 - [Routes that real routers take](edges-and-vendors.md)
 - [Routes that are safe in any order](safe-routes.md)
+- [Counters from several pollers](pollers.md)
 - [Choosing a flood's matches](fingerprints.md)
 - [Matches from the ledger to the edge](matches.md)
 - [Giving up a match](giving-up-a-match.md)

@@ -139,7 +139,10 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A cover did not know its own floods' collectors](cover-forgets-dead-collector.md)
 - [A cover forgot the silent edge that held the rule it replaced](cover-forgets-silent-edge.md)
 - [A cover was judged by its sum, and not by its hosts](cover-judged-by-its-sum.md)
+- [A cover kept the limits that its floods had crossed](cover-kept-the-limits-of-its-floods.md)
+- [A cover that was made during a cut ended in mid-flood](cover-made-in-a-cut-ended.md)
 - [A dissolved row's rule can end just after its flood is back](dissolved-rows-rule-ends-though-flood-is-back.md)
+- [Diverted traffic was taken for quiet](diverted-traffic-was-taken-for-quiet.md)
 - [Drops were judged by the wrong class's limit, both ways](drops-and-class-limits.md)
 - [A stall that was over held a later flood's rule](earlier-stall-held-a-rule.md)
 - [Five faults that came with the fixes to the ends of rules](ends-after-the-awaited-exporters.md)
@@ -161,16 +164,20 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Open seconds were valued by a guess, and not by the routers that they wait for](open-seconds-by-their-exporters.md)
 - [An operator's narrow rule kept a flood's protocol for good](operators-rule-keeps-flood.md)
 - [An operator's rule shed a flood's protocol in mid-flood](operators-rule-sheds-a-flood.md)
+- [An order that ran out in mid-flood left a gap](order-expired-in-mid-flood.md)
 - [A customer's own inner row holds a wide rule for ever](own-inner-row-holds-a-rule.md)
 - [A pulse during a cut was forgotten when the site returned](pulse-in-a-cut-is-forgotten.md)
 - [What a collector saw in a cut is judged by its routers' peaks](pulses-in-a-cut-are-judged-roughly.md)
 - [An enforcer's quick restart passed a second off as whole](quick-restart-passes-for-a-whole-second.md)
+- [A raised limit ended a rule six seconds early](raised-limit-ended-a-rule-early.md)
 - [A rate-limited flood did not escalate](rate-limited-flood-never-escalates.md)
+- [A wide rule's drops were credited to a rule inside it](repeated-routes-drops-were-the-inner-rules.md)
 - [Restarted controllers forgot an edge's share, and ended its rule in mid-flood](restart-forgets-edges-shares.md)
 - [An edge that returned and died unheard let its rule end](returning-edge-ends-rule.md)
 - [The routers' counters made a diverted flood look quiet](routers-counters-end-a-diversion.md)
 - [An unrelated flow cache held alerts, and rules that were committed late](routers-of-a-flood-without-a-rule.md)
 - [A row's move restarted its rules' counts](row-move-restarts-count.md)
+- [Several pollers were taken for one](several-pollers-shared-one-meter.md)
 - [A flood that ended as its filter went in left every edge with a share of nothing](short-flood-showed-no-shares.md)
 - [Counters posted every 1.3 s blackholed a flood under the size](slow-counter-loop.md)
 - [A flood split between two kinds of edge lost its rule](split-flood-looks-quiet.md)
@@ -237,6 +244,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A wide diversion turned an inner row's drop into a rate limit](a-diversion-opens-an-inner-rows-drop.md)
 - [On a stale nftables bundle, a rule ended in mid-flood](a-stale-bundle-ends-a-hidden-rule.md)
 - [A stale bundle for the same GoBGP withdrew every block](a-stale-bundle-for-the-same-gobgp.md)
+- [A host was blackholed under `alert-only`](alert-only-blackholed-a-host.md)
+- [Four alerts did not fire for their causes](alerts-that-did-not-fire.md)
 - [At a full edge, a redirect that no router got was installed every other second](an-unexported-redirect-flaps.md)
 - [An edge that cannot filter confirmed filters](blackhole-only-edge.md)
 - [Blocks were withheld from a BGP session that came back](blocks-withheld-without-a-session.md)
@@ -246,9 +255,12 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A dead edge that had been full held covers back](dead-edge-holds-covers-back.md)
 - [A diversion stopped at a row that owned none of its /24](diversion-stops-at-an-outer-row.md)
 - [A diversion took never-block addresses, and customers who had not opted in](diversion-takes-neighbours.md)
+- [An admin's diversion announced nothing](diversion-that-announced-nothing.md)
+- [A rule that could hit no packet stayed `pending` in nftables](empty-chain-stayed-pending.md)
 - [An edge with an empty disk took no filter while no controller could vote](empty-edge-without-a-leader.md)
 - [A rule that ended inside a wider one never left a real edge](ended-filter-stays-inside-a-wider-one.md)
 - [An enforcer that restarted alone stopped watching its edge](enforcer-alone-stops-watching.md)
+- [An export policy and many sessions stalled the edge](export-policy-stalled-the-edge.md)
 - [A rule was installed though an export policy withheld its route](export-policy-withholds-a-route.md)
 - [A former edge that did not work kept a rule from the one that did](failed-former-edge-keeps-a-rule.md)
 - [With a former edge, ordinary traffic counted twice](former-edge-holds-a-rule-for-ever.md)
@@ -266,6 +278,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A narrower rate limit lifted a wider, stricter one](looser-limit-hides-a-wider-one.md)
 - [After a lost disk, a waiting rule took a redirect's places](lost-disk-gives-a-redirects-places-away.md)
 - [A block with thousands of small customers inside got no FlowSpec route](many-spared-neighbours.md)
+- [A mended export policy made an unsent rule `installed`](mended-policy-sent-nothing.md)
 - [More traffic undid a block](more-traffic-undid-a-proof.md)
 - [A narrower rule opened a hole in a wider one](narrower-rule-opens-a-wider-one.md)
 - [At a full edge, a never-block address is dropped between two BGP updates](never-block-dropped-while-its-route-is-exchanged.md)
@@ -274,7 +287,9 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [At a full FlowSpec edge, no cover could spare a range](no-cover-over-a-spared-range.md)
 - [A FlowSpec edge kept no tenth for large floods](no-last-tenth-at-flowspec.md)
 - [An enforcer on an old disk turned a drop into an old rate limit](old-disk-weakens-a-block.md)
+- [One long FlowSpec route took every filter off the router](one-long-route-took-every-filter.md)
 - [One filter that could not be installed kept all later rules pending](one-stuck-filter.md)
+- [Overlapping rate limits stalled a FlowSpec edge](overlapping-rate-limits-stalled-the-edge.md)
 - [During a pause a blackhole never stepped down](pause-keeps-blackhole.md)
 - [A pause of GoBGP left a route with the wrong action](paused-gobgp-keeps-an-action.md)
 - [Redirects were counted short, and crowded out a never-block route](redirects-counted-short.md)
@@ -287,6 +302,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A restart at a full FlowSpec edge took a working filter off the routers](restart-at-a-full-edge.md)
 - [An enforcer's restart sent routers twice the budget](restart-doubles-the-budget.md)
 - [A restart at a full edge took off a redirect, or other customers' filters](restart-misreads-a-redirect.md)
+- [A retired enforcer that restarted kept its routes](retired-enforcer-kept-its-routes.md)
 - [An enforcer that was retired while it was away kept its filters for good](retired-while-away.md)
 - [A returning BGP session got blocks before the routes that spare](returning-session-gets-blocks-first.md)
 - [One rival route in GoBGP ended the whole rule](rival-route-ends-a-rule.md)
@@ -307,7 +323,10 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A FastNetMon script had the wrong bans under a cover](bans-under-covers.md)
 - [`fastnetmon-cidr` missed a `ban`](cidr-script-misses-a-ban.md)
 - [A cover unbanned hosts in mid-flood](cover-unbans-hosts.md)
+- [A new leader forgot a hook's setbacks](failover-forgot-a-hooks-setbacks.md)
 - [A script's first rule could get an `unban` and no `ban`](first-rule-gets-only-an-unban.md)
+- [A flood on a rule that an operator had kept paged nobody](flood-on-a-kept-rule-paged-nobody.md)
+- [A flood that no edge filtered paged nobody](flood-that-no-edge-filtered-paged-nobody.md)
 - [A hook that fell far behind was left out of step](hook-far-behind.md)
 - [A former leader's late message reopened an incident](late-message-reopens-an-incident.md)
 - [A new hook was called for old attacks](new-hook-hears-old-attacks.md)
@@ -317,6 +336,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A hook that was put back replayed every attack in between](restored-hook-replays.md)
 - [A `Retry-After` date was ignored](retry-after-date.md)
 - [`Retry-After` was ignored](retry-after-ignored.md)
+- [A second blackhole paged only as a filter](second-blackhole-paged-as-a-filter.md)
 - [`status` found no problem while no page could be delivered](status-hides-a-failing-hook.md)
 - [A former leader's unban lifted a later rule's ban](stray-unban-outlives-its-record.md)
 - [A webhook's attempt that had timed out arrived after the rule's end](timed-out-call-arrived-after-the-end.md)
