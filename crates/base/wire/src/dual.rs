@@ -128,6 +128,8 @@ pub struct Shared {
     pub has_moved: bool,
     /// Another copy of it counts.
     pub is_spare: bool,
+    /// A copy may give its times in another way, so its prints must leave them out.
+    pub omits_times: bool,
 }
 
 /// What else a copy would have in common with the last record of a series.
@@ -138,8 +140,8 @@ pub enum Stamp {
     Uptime(u32, Option<(u32, u16)>),
     /// The flow's end, in Unix milliseconds that wrap.
     Unix(u32),
-    /// A hash of the sFlow agent's address.
-    Agent(u32),
+    /// A hash of the sFlow agent's address, and the uptime in its header.
+    Agent(u32, u32),
     /// The second in its header.
     Header(u32),
 }

@@ -38,6 +38,8 @@ const NEW_DELAY_MS: u32 = 1_200;
 const NEW: Duration = Duration::from_secs(6);
 /// A group is dropped if replicas have not repeated it for this long.
 const GROUP_LASTS: Duration = Duration::from_secs(60);
+/// A source's prints have times again once replicas have not asked for this long that they be left out.
+const OMISSION_LASTS: Duration = Duration::from_secs(1);
 
 /// The last records of one address family. A router may send each family in datagrams of its own.
 #[derive(Clone, Copy, Default)]
@@ -79,6 +81,8 @@ struct Stream {
     boot: Boot,
     /// What `boot` has made of the last header.
     booted: Option<(u32, u16)>,
+    /// Its copies may differ in format, and so in how they give times.
+    omits_times: bool,
     /// Of this tick.
     clues: Option<Clues>,
 }
@@ -109,6 +113,8 @@ pub(crate) struct Printer {
     current: usize,
     /// Each source's group, and when a replica last named it.
     groups: BTreeMap<Source, (Source, Instant)>,
+    /// When a replica last asked that a source's prints leave out times.
+    untimed: BTreeMap<Source, Instant>,
     declared: Declared,
 }
 
@@ -123,6 +129,8 @@ impl Printer {
     pub(crate) fn handle_ack(&mut self, shared: &[Shared], now: Instant) {
         self.groups.extend(shared.iter().filter_map(|it| Some((it.source, (it.group?, now)))));
         self.groups.retain(|_, (_, named_at)| now - *named_at < GROUP_LASTS);
+        self.untimed.extend(shared.iter().filter(|it| it.omits_times).map(|it| (it.source, now)));
+        self.untimed.retain(|_, asked_at| now - *asked_at < OMISSION_LASTS);
     }
 
     pub(crate) fn streams_of(&self, source: Source) -> impl Iterator<Item = StreamId> {
@@ -142,6 +150,7 @@ impl Printer {
         (stream.heard_at, stream.has_new_delay) = (now, offset.wrapping_sub(clock_offset) > NEW_DELAY_MS);
         stream.booted = stream.boot.observe(&header);
         let sent = Stretch { from: earliest, to: latest };
+        stream.omits_times = stream.source & COPIES != 0 || self.untimed.contains_key(&stream.source);
         let clues = stream.clues.get_or_insert_with(|| Clues {
             source: stream.source,
             exporter: flows.stream.source.ip(),
@@ -196,6 +205,7 @@ impl Printer {
             has_new_delay: false,
             boot: Boot::default(),
             booted: None,
+            omits_times: false,
             clues: None,
         };
         self.streams.insert_full(*id, stream).0
@@ -204,16 +214,14 @@ impl Printer {
     /// Takes some records of the datagram that was last begun, and hands on each one's print.
     #[inline(always)]
     pub(crate) fn add(&mut self, flows: &Flows, mut note: impl FnMut(u32)) {
-        let Stream { series, most_series, has_new_delay, booted, clues: Some(clues), .. } =
+        let Stream { series, most_series, has_new_delay, booted, omits_times, clues: Some(clues), .. } =
             &mut self.streams[self.current]
         else {
             return;
         };
-        // Declared copies may differ in format, and so in how they give times.
-        let has_comparable_times = clues.source & COPIES == 0;
         for record in flows.records.iter().filter(|_| !flows.is_rest) {
             let sender = hash([bits(record.src), record.src_port.into()]);
-            let (content, times) = (content(record, sender), times(record).filter(|_| has_comparable_times));
+            let (content, times) = (content(record, sender), times(record).filter(|_| !*omits_times));
             let print = times.map_or(content, |(start, end)| hash([pair(start, end), content.into()]));
             note(print as u32 & !UNTIMED | if times.is_none() { UNTIMED } else { 0 });
             keep_least(&mut clues.records, CLUES, print);
@@ -313,7 +321,7 @@ fn stamp(record: &Record, flows: &Flows, booted: Option<(u32, u16)>) -> Stamp {
             Stamp::Uptime(end_ms, booted.map(|(earliest, doubt)| (earliest.wrapping_add(end_ms), doubt)))
         }
         (FlowTimes::Unix { end_ms, .. }, _) => Stamp::Unix(end_ms as u32),
-        (_, Some(agent)) => Stamp::Agent(hash([bits(agent)]) as u32),
+        (_, Some(agent)) => Stamp::Agent(hash([bits(agent)]) as u32, clock_ms(&flows.sending.header)),
         (_, None) => Stamp::Header(clock_ms(&flows.sending.header) / 1000),
     }
 }

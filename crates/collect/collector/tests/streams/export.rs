@@ -49,12 +49,20 @@ pub(crate) struct Export {
     /// How much sooner it sees each of the senders that take turns.
     pub(crate) lead: i64,
     pub(crate) in_a_datagram: usize,
+    /// Its datagrams leave only this often, at this phase.
+    pub(crate) turns: Option<(i64, i64)>,
+    /// The samples are dealt to four lanes in turn. From this time on, it leaves out those of these lanes.
+    pub(crate) omits: Option<(i64, Range<i64>)>,
+    /// So many of the lanes go to the victim, and the others to many hosts.
+    pub(crate) victims_lanes: i64,
     /// In milliseconds from the start, as are all times here.
     pub(crate) during: Range<i64>,
     /// From when its datagrams take how long.
     pub(crate) delay: (i64, i64),
     /// Of each hundred datagrams, taken at random, these arrive.
     pub(crate) arriving: Range<u64>,
+    /// Before this time all do.
+    pub(crate) loses_from: i64,
     /// Exports with the same luck lose the same datagrams.
     pub(crate) luck: u64,
     pub(crate) senders: Senders,
@@ -64,6 +72,12 @@ pub(crate) struct Export {
     pub(crate) packets: u32,
     /// Exports with the same seed have the same packets.
     pub(crate) seed: u64,
+    /// During this time its seed is zero.
+    pub(crate) borrows: Range<i64>,
+}
+
+fn lane(ms: i64) -> i64 {
+    (ms / EVERY_MS).rem_euclid(4)
 }
 
 impl Export {
@@ -81,15 +95,20 @@ impl Export {
             clock: 0,
             lead: 0,
             in_a_datagram,
+            turns: None,
+            omits: None,
+            victims_lanes: 4,
             during,
             delay,
             arriving: 0..100,
+            loses_from: 0,
             luck: 0,
             senders,
             source_port: 4000,
             bytes: 100,
             packets: 1,
             seed: 0,
+            borrows: 0..0,
         }
     }
 
@@ -110,21 +129,33 @@ impl Export {
             Senders::Flood(from, _) if ms < from => 40 * EVERY_MS,
             _ => EVERY_MS,
         };
-        let times: Vec<_> = self.during.clone().filter(|ms| ms % every(*ms) == 0).collect();
-        let arrives = |(nth, _): &(u32, _)| {
-            self.arriving.contains(&(xxh3_64(&(u64::from(*nth) | self.luck << 32).to_le_bytes()) % 100))
+        let omits =
+            |ms| self.omits.as_ref().is_some_and(|(from, lanes)| ms >= *from && lanes.contains(&lane(ms)));
+        let times: Vec<_> = self.during.clone().filter(|ms| ms % every(*ms) == 0 && !omits(*ms)).collect();
+        let turn = |ms: i64| self.turns.map(|(every, phase)| ms + (phase - ms).rem_euclid(every));
+        let packed = times.chunk_by(|a, b| turn(*a) == turn(*b)).flat_map(|it| it.chunks(self.in_a_datagram));
+        let numbered = packed.scan(self.first_number, |next, times| {
+            Some((std::mem::replace(next, *next + times.len() as u32), times))
+        });
+        let arrives = |(nth, (_, times)): &(u32, (u32, &[i64]))| {
+            times[0] < self.loses_from
+                || self
+                    .arriving
+                    .contains(&(xxh3_64(&(u64::from(*nth) | self.luck << 32).to_le_bytes()) % 100))
         };
-        let datagram = |(nth, times): (u32, &[i64])| {
-            let sent = times[times.len() - 1];
+        let datagram = |(nth, (first_record, times)): (u32, (u32, &[i64]))| {
+            let sent = turn(times[0]).unwrap_or(times[times.len() - 1]);
             let delay = if sent >= self.delay.0 { self.delay.1 } else { 0 };
             let stamps: Vec<_> = times.iter().map(|ms| ms + self.clock).collect();
-            (sent + delay, self.words(nth, &stamps, start).into_iter().flat_map(u32::to_be_bytes).collect())
+            let words = self.words((nth, first_record), &stamps, sent + self.clock, start);
+            (sent + delay, words.into_iter().flat_map(u32::to_be_bytes).collect())
         };
-        (0..).zip(times.chunks(self.in_a_datagram)).filter(arrives).map(datagram).collect()
+        (0..).zip(numbered).filter(arrives).map(datagram).collect()
     }
 
     fn sender(&self, ms: i64) -> u32 {
-        let random = xxh3_64([self.seed, ms as u64].map(u64::to_le_bytes).as_flattened());
+        let seed = if self.borrows.contains(&ms) { 0 } else { self.seed };
+        let random = xxh3_64([seed, ms as u64].map(u64::to_le_bytes).as_flattened());
         let among = match self.senders {
             Senders::Among(among) => among,
             Senders::InTurn(among) => {
@@ -138,10 +169,9 @@ impl Export {
         0x0b00_0000 + (random % among) as u32
     }
 
-    fn words(&self, nth: u32, times: &[i64], start: Time) -> Vec<u32> {
-        let (sent, count) = (times[times.len() - 1], times.len() as u32);
-        let (uptime, first_record) =
-            (|ms: i64| (ms - self.booted) as u32, self.first_number + nth * self.in_a_datagram as u32);
+    fn words(&self, (nth, first_record): (u32, u32), times: &[i64], sent: i64, start: Time) -> Vec<u32> {
+        let (uptime, count) = (|ms: i64| (ms - self.booted) as u32, times.len() as u32);
+        let host = |ms| if lane(ms) < self.victims_lanes { VICTIM } else { VICTIM + 256 + ms as u32 % 9973 };
         let (now, ports) = (start.plus_ms(sent), self.source_port << 16 | 80);
         let each = |record: &dyn Fn(u32, i64) -> Vec<u32>| {
             (first_record..).zip(times).flat_map(|(number, ms)| record(number, *ms)).collect::<Vec<_>>()
@@ -161,7 +191,7 @@ impl Export {
                 let record = |_, ms| {
                     vec![
                         self.sender(ms),
-                        VICTIM,
+                        host(ms),
                         0,
                         1 << 16 | 2,
                         1,
@@ -179,9 +209,10 @@ impl Export {
             Format::Sflow => {
                 let header =
                     vec![5, 1, self.agent, self.domain, self.first_number + nth, uptime(sent), count];
-                let sample = |_, ms| {
-                    let number = (ms / EVERY_MS) as u32 + 1;
-                    let packet = [3, 32, self.bytes, 17, self.sender(ms), VICTIM, self.source_port, 80, 0, 0];
+                let sample = |number, ms| {
+                    let number = if self.omits.is_some() { number } else { (ms / EVERY_MS) as u32 + 1 };
+                    let packet =
+                        [3, 32, self.bytes, 17, self.sender(ms), host(ms), self.source_port, 80, 0, 0];
                     [&[1, 72, number, 1, 1000, number.wrapping_mul(1000), 0, 1, 2, 1][..], &packet].concat()
                 };
                 [header, each(&sample)].concat()
@@ -199,7 +230,7 @@ impl Export {
                 let record = |_, ms| {
                     let at = [(start.plus_ms(ms).0 >> 32) as u32, start.plus_ms(ms).0 as u32]
                         .repeat(2 * usize::from(has_times));
-                    [vec![self.sender(ms), VICTIM, ports, 17 << 24 | 1, self.packets, self.bytes, 1000], at]
+                    [vec![self.sender(ms), host(ms), ports, 17 << 24 | 1, self.packets, self.bytes, 1000], at]
                         .concat()
                 };
                 let sets = [set(2, template.collect()), set(256, each(&record))].concat();

@@ -12,4 +12,5 @@ mod readings;
 mod reflectors;
 mod restarts;
 mod rig;
+mod unequal;
 mod whole_flows;

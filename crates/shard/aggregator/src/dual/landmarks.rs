@@ -24,7 +24,7 @@ struct Landmark {
     feed: Feed,
     stamp: Stamp,
     /// See [`Holder::sent`].
-    sent: u16,
+    sent: u32,
     /// The second in which it came.
     second: u32,
     /// How many places before it the last one with its key is, or zero if there is none.
@@ -58,7 +58,7 @@ impl<const PERIOD_MS: i64, const REACH_S: u32> Landmarks<PERIOD_MS, REACH_S> {
         let second = (now.0 / 1_000_000) as u32;
         self.forget_old(second);
         let Some(&(hash, stamp)) = clues.series.iter().min_by_key(|(hash, _)| *hash) else { return };
-        let least = Landmark { hash, feed, stamp, sent: clues.sent.to.0 as u16, second, back: 0 };
+        let least = Landmark { hash, feed, stamp, sent: clues.sent.to.0 as u32, second, back: 0 };
         let period = clues.sent.to.0.div_euclid(PERIOD_MS);
         if self.open.get(&feed).is_none_or(|open| open.period != period || hash < open.least.hash)
             && let Some(last) = self.open.insert(feed, Open { exporter: clues.exporter, period, least })

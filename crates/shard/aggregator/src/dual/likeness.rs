@@ -14,6 +14,7 @@ use floodwall_model::{Instant, Time};
 use floodwall_wire::dual::{PRINTS, Parcel, Stretch, UNTIMED};
 
 use super::GUARD_MS;
+use super::cadence::Cadence;
 
 /// Once the other collector has read this far past a parcel, it is tried even if nothing later has come.
 const RIPE_MS: i64 = 500;
@@ -29,6 +30,9 @@ const FEW: u32 = 3;
 const MOST_VOTES: u32 = 32;
 /// Sure matches in a row that show copies, and that reopen a difference. One with times is worth either.
 const SURE: (i32, i32) = (2, 6);
+/// The counts of single records are halved here. So many more must be found than chance explains.
+const MOST_TRIED: u32 = 128;
+const BEYOND_CHANCE: u32 = 10;
 
 /// How a parcel fared among another feed's, from worst to best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,17 +46,49 @@ enum Outcome {
     },
 }
 
-struct Printed {
-    serial: u64,
+/// How one feed's single records have lately fared among another's.
+#[derive(Clone, Copy, Default)]
+struct Overlap {
+    tried: u32,
+    /// Those that were found, with times and with none.
+    found: [u32; 2],
+    /// Those with no times that their own feed has had twice. Chance puts about as many in the other.
+    repeated: u32,
+}
+
+impl Overlap {
+    fn add(&mut self, new: Self) {
+        let halve = u32::from(self.tried >= MOST_TRIED);
+        let sum = |old: u32, new: u32| (old >> halve) + new;
+        *self = Self {
+            tried: sum(self.tried, new.tried),
+            found: [0, 1].map(|kind| sum(self.found[kind], new.found[kind])),
+            repeated: sum(self.repeated, new.repeated),
+        };
+    }
+
+    /// Nothing measures how often records with times meet by chance, so over a third of those must.
+    fn is_beyond_chance(self) -> bool {
+        self.found[0] >= BEYOND_CHANCE + self.tried / 3 || self.found[1] >= BEYOND_CHANCE + 4 * self.repeated
+    }
+}
+
+pub(super) struct Printed {
+    pub(super) serial: u64,
     arrived: Instant,
-    sent: Stretch,
+    pub(super) sent: Stretch,
     /// When the unbroken run of sending that it is part of began.
     run_from: Time,
-    prints: Vec<u32>,
+    pub(super) prints: Vec<u32>,
 }
 
 impl Printed {
-    fn has(&self, print: u32) -> bool {
+    /// It lists all of its prints up to this one.
+    pub(super) fn listed_up_to(&self) -> u32 {
+        self.prints.get(PRINTS - 1).copied().unwrap_or(u32::MAX)
+    }
+
+    pub(super) fn has(&self, print: u32) -> bool {
         self.prints.binary_search(&print).is_ok()
     }
 }
@@ -60,14 +96,15 @@ impl Printed {
 /// The fingerprints of one feed's recent parcels.
 #[derive(Default)]
 pub(super) struct Prints {
-    recent: VecDeque<Printed>,
+    pub(super) cadence: Cadence,
+    pub(super) recent: VecDeque<Printed>,
     /// How many parcels its longest lag can take.
     of_the_lag: usize,
     serial: u64,
-    through: Time,
+    pub(super) through: Time,
     run: Option<Stretch>,
     /// The latest sending whose fingerprints may not be here: it was folded or missed, or they are forgotten.
-    unprinted_through: Option<Time>,
+    pub(super) unprinted_through: Option<Time>,
 }
 
 impl Prints {
@@ -79,6 +116,7 @@ impl Prints {
 
     pub(super) fn add_folded(&mut self, sent: Stretch) {
         self.extend_run(sent);
+        self.cadence.add_folded(sent);
         self.may_lack_through(Some(sent.to));
     }
 
@@ -125,17 +163,26 @@ impl Prints {
 
     /// Whether most of a parcel of `theirs` is among these, `lag_ms` earlier. `None` if these cannot tell. While it
     /// is `early` in a comparison, a miss counts if the two merely began together.
-    fn holds(&self, (theirs, other): (&Self, &Printed), lag_ms: i64, early: bool) -> Option<Outcome> {
+    fn holds(
+        &self,
+        (theirs, other): (&Self, &Printed),
+        lag_ms: i64,
+        early: bool,
+        overlap: &mut Overlap,
+    ) -> Option<Outcome> {
         let (sent, run_from) = (other.sent.earlier_by(lag_ms), other.run_from.plus_ms(-lag_ms));
         let near = |ms| self.recent.iter().filter(move |printed| printed.sent.is_within(ms, sent));
-        let listed_up_to = |printed: &Printed| printed.prints.get(PRINTS - 1).copied().unwrap_or(u32::MAX);
-        let threshold = near(GUARD_MS).map(listed_up_to).min()?;
+        let threshold = near(GUARD_MS).map(Printed::listed_up_to).min()?;
         let tried = other.prints.iter().filter(|print| **print <= threshold);
         // Wider, so that a copy is still recognised if the two collectors disagree about the router's clock.
         let is_here = |print: u32| near(10 * GUARD_MS).any(|printed| printed.has(print));
         let (mut count, mut found, mut repeated, mut has_times) = (0, 0, 0, false);
         for (print, is_here) in tried.map(|print| (*print, is_here(*print))) {
-            if is_here && theirs.repeats(print, other) {
+            let repeats = theirs.repeats(print, other);
+            overlap.tried += 1;
+            overlap.found[(print & UNTIMED) as usize] += u32::from(is_here);
+            overlap.repeated += u32::from(repeats);
+            if is_here && repeats {
                 repeated += 1;
             } else {
                 (count, found) = (count + 1, found + usize::from(is_here));
@@ -169,11 +216,21 @@ pub(super) struct Votes {
     /// Sure matches in a row, or below zero, other outcomes in a row.
     streak: i32,
     has_been_sure: bool,
+    overlap: Overlap,
     tried_through: u64,
     voted_at: Instant,
 }
 
 impl Votes {
+    /// Whether the two have more records in common than chance gives, so that their sum would count those twice.
+    pub(super) fn overlap_with(self, other_way: Self) -> bool {
+        self.overlap.is_beyond_chance() && other_way.overlap.is_beyond_chance()
+    }
+
+    pub(super) fn has_found(self) -> bool {
+        self.found > 0
+    }
+
     /// Whether single records have lately failed to show that the two are copies.
     pub(super) fn is_unsure(self) -> bool {
         self.streak <= -(FEW as i32)
@@ -225,19 +282,25 @@ impl Votes {
         let untried = ours.recent.partition_point(|printed| printed.serial <= self.tried_through);
         for printed in ours.recent.range(untried..) {
             let due = printed.sent.to.plus_ms(-lag_ms.min(0));
-            if theirs.through.ms_since(due) <= GUARD_MS && read_at.ms_since(due) < RIPE_MS {
+            if theirs.through.ms_since(due) <= GUARD_MS
+                && read_at.ms_since(due) < RIPE_MS + theirs.cadence.pause_ms()
+            {
                 break;
             }
             self.tried_through = printed.serial;
             if self.found + self.missed >= SETTLED.0 && now - self.voted_at < SETTLED.1 {
                 continue;
             }
-            let holds = |lag_ms| theirs.holds((ours, printed), lag_ms, self.missed < FEW);
-            let at_once = holds(0);
-            let lagged = if lag_ms == 0 { at_once } else { holds(lag_ms) };
+            let holds = |lag_ms| {
+                let mut overlap = Overlap::default();
+                (theirs.holds((ours, printed), lag_ms, self.missed < FEW, &mut overlap), overlap)
+            };
+            let (at_once, near) = holds(0);
+            let (lagged, far) = if lag_ms == 0 { (at_once, near) } else { holds(lag_ms) };
             let outcome = at_once.max(lagged).filter(|best| *best != Outcome::Missed || at_once == lagged);
             if let Some(outcome) = outcome {
                 self.add(outcome, Likeness::of(*self, other_way) == Likeness::Different);
+                self.overlap.add(if lagged > at_once { far } else { near });
                 self.voted_at = now;
             }
         }
@@ -260,6 +323,8 @@ impl Likeness {
         let both = [one_way, other_way];
         if both.iter().any(|votes| votes.has_been_sure && votes.found >= votes.missed.max(1)) {
             Self::Copies
+        } else if one_way.overlap_with(other_way) {
+            Self::Unknown
         } else if both.iter().all(|votes| votes.missed >= FEW + SETTLED.0 * votes.found) {
             Self::Different
         } else if both.iter().any(|votes| votes.found > 0) {

@@ -4,6 +4,9 @@
 //! their parcels compared. Any other two feeds are linked only by a whole series of varied records with the same times.
 //! Where their times cannot be compared, the order must be a random one. Senders that take turns, which two routers may both
 //! see, show themselves by a series that comes again.
+//!
+//! Two routers can share a series now and then, but copies share some in every tick. So unless loss or a long delay explains why
+//! no more have come, a link between strangers lasts only as long as its proof.
 
 use std::collections::BTreeMap;
 use std::mem::discriminant;
@@ -27,6 +30,10 @@ pub(super) const HOLDERS: u8 = 4;
 /// many that match nothing. A feed that is silent or cut off therefore ends neither.
 const PROOF_LASTS: u16 = 40;
 const LINK_LASTS: u16 = 1_200;
+/// Proofs in so many ticks are more than a replayed list gives.
+const SUSTAINED: u16 = 40;
+/// One machine sends a record to all of its destinations within this time.
+const SAME_TURN_MS: u32 = 1_000;
 /// So many series that come again end a link. Copies have some too, but then one whose times agree.
 const REPEATED: u16 = 32;
 /// Two feeds that have had one series at different times have senders that take turns. For this long, their order proves nothing.
@@ -57,16 +64,22 @@ pub(super) struct Holder {
     pub(super) exporter: IpAddr,
     pub(super) stamp: Option<Stamp>,
     /// The low bits of when it was sent, which tell a series that has come again from an alarm that has.
-    pub(super) sent: u16,
+    pub(super) sent: u32,
 }
 
 impl Holder {
     /// Whether the two have the same time. Some formats' times cannot be compared, and then it is `None` unless the exporter
-    /// is the same. So it is for two that differ by less than a header's rounding, since a router's formats may.
+    /// is the same. So it is for two that differ by less than a header's rounding, since a router's formats may,
+    /// and for an agent that gives each destination another address, or for headers that are a second apart.
     fn agrees_with(&self, other: &Self) -> Option<bool> {
         let Some(stamps) = self.stamp.zip(other.stamp) else { return Some(true) };
         match stamps {
             (Stamp::Uptime(one, _), Stamp::Uptime(another, _)) => Some(one == another),
+            (Stamp::Agent(one, _), Stamp::Agent(another, _)) if one == another => Some(true),
+            (Stamp::Agent(_, one), Stamp::Agent(_, another)) => {
+                (one.abs_diff(another) > SAME_TURN_MS).then_some(false)
+            }
+            (Stamp::Header(one), Stamp::Header(another)) if one.abs_diff(another) == 1 => None,
             (one, another) if discriminant(&one) == discriminant(&another) => Some(one == another),
             _ if self.exporter == other.exporter => Some(true),
             (Stamp::Uptime(_, Some((earliest, doubt))), Stamp::Unix(unix))
@@ -88,6 +101,10 @@ struct Since {
     repeated: u16,
     /// Nothing but the order of their records has linked them.
     is_by_order: bool,
+    /// In how many ticks they have been proved copies.
+    proofs: u16,
+    /// How much later than the second the first had the latest proof.
+    lag_ms: Option<i64>,
 }
 
 #[derive(Default)]
@@ -145,8 +162,9 @@ impl Links {
         let series = clues.series.iter().map(|&(hash, stamp)| (Clue::Series(hash), Some(stamp)));
         let plain = clues.records.first().filter(|_| clues.series.is_empty() && clues.run.is_some());
         let plain = plain.map(|&hash| (Clue::Plain(hash), None));
+        let mut lags = BTreeMap::<Feed, i32>::new();
         for (clue, stamp) in records.chain(numbered).chain(series).chain(plain) {
-            let own = Holder { feed, exporter: clues.exporter, stamp, sent: clues.sent.to.0 as u16 };
+            let own = Holder { feed, exporter: clues.exporter, stamp, sent: clues.sent.to.0 as u32 };
             let seen = &mut self.recent.seen;
             let series = if let Clue::Series(hash) = clue { Some(hash) } else { None };
             let mut has_come_again = false;
@@ -156,11 +174,15 @@ impl Links {
                 )
                 .inspect(|it| has_come_again |= it.feed == feed && it.sent != own.sent)
                 .filter(|it| it.feed != feed && (clues.numbered.is_none() || has_met(it.feed)))
-                .map(|it| (it.feed, it.agrees_with(&own)))
+                .map(|it| (it.feed, it.agrees_with(&own), own.sent.wrapping_sub(it.sent).cast_signed()))
                 .collect();
             let place = Self::holders(&seen[0], clue).take_while(|it| it.feed != feed).count() as u8;
             seen[0].insert((clue, place.min(HOLDERS - 1)), own);
-            for (other, agrees) in others {
+            for (other, agrees, lag) in others {
+                if series.is_some() && agrees != Some(false) {
+                    let least = lags.entry(other).or_insert(lag);
+                    *least = std::cmp::min_by_key(*least, lag, |lag| lag.unsigned_abs());
+                }
                 let pair = (feed.min(other), feed.max(other));
                 let are_parts = feed.declared_with(other) == Some(ExportKind::Parts);
                 match (clue, agrees) {
@@ -192,6 +214,12 @@ impl Links {
                 }
             }
         }
+        for (other, lag) in lags.into_iter().map(|(other, lag)| (other, i64::from(lag))) {
+            for (pair, lag) in [((feed, other), lag), ((other, feed), -lag)] {
+                let link = self.links.entry(pair);
+                link.and_modify(|it| (it.proofs, it.lag_ms) = (it.proofs.saturating_add(1), Some(lag)));
+            }
+        }
         self.near.add(feed, clues, now);
         self.far.add(feed, clues, now);
         is_news
@@ -219,12 +247,15 @@ impl Links {
                 proved: u16::MAX,
                 repeated: 0,
                 is_by_order: false,
+                proofs: 0,
+                lag_ms: None,
             });
             *since = Since {
                 matched: 0,
                 proved: if is_proof { 0 } else { since.proved },
                 repeated: 0,
                 is_by_order: false,
+                ..*since
             };
         }
         is_news
@@ -257,10 +288,25 @@ impl Links {
         self.links.get(&(one, other)).is_some_and(|since| since.proved < LINK_LASTS)
     }
 
-    /// The pairs that have long had no clue in common.
-    pub(super) fn lapsed(&self) -> impl Iterator<Item = (Feed, Feed)> {
-        let is_old = |pair| self.links[&pair].matched >= LINK_LASTS;
-        self.links.keys().copied().filter(move |&(one, other)| is_old((one, other)) && is_old((other, one)))
+    /// Whether they have had that again and again.
+    pub(super) fn are_sustained(&self, one: Feed, other: Feed) -> bool {
+        self.links.get(&(one, other)).is_some_and(|since| since.proofs >= SUSTAINED)
+    }
+
+    /// How much later than `other` a feed has lately had the same series.
+    pub(super) fn lag_ms(&self, feed: Feed, other: Feed) -> Option<i64> {
+        self.links.get(&(feed, other))?.lag_ms
+    }
+
+    /// The pairs that have had no clue in common for longer than copies would.
+    pub(super) fn lapsed(&self, is_losing: impl Fn(Feed) -> bool) -> impl Iterator<Item = (Feed, Feed)> {
+        self.links.keys().copied().filter(move |&(one, other)| {
+            let is_near = self.lag_ms(one, other).is_some_and(|lag| lag.abs() <= LONGEST_LAG_MS);
+            let would_match = one.kin != other.kin && is_near && !is_losing(one) && !is_losing(other);
+            let is_old =
+                |pair| self.links[&pair].matched >= if would_match { PROOF_LASTS } else { LINK_LASTS };
+            is_old((one, other)) && is_old((other, one))
+        })
     }
 
     /// Keeps the pairs that `keep` picks, and the feeds that it picks as a pair with themselves.

@@ -3,7 +3,8 @@
 //! Collectors know nothing of each other, and a lease could not stop one that is cut off from counting and
 //! resending later. So each replica decides by itself, by one rule: **no two feeds that may be copies are
 //! counted for sending times within a guard of each other.** That holds in any order of arrival. If one path's delay
-//! has passed for an error of the router's clock, the guard is longer by that much.
+//! has passed for an error of the router's clock, the guard is longer by that much. A parcel's sending times reach back to
+//! the parcel before it (`cadence`).
 //!
 //! Feeds with one address, format and domain at different collectors may be copies until their records differ
 //! (`likeness`, `order`). Any others are not until their records match (`links`), once they have had the time to
@@ -11,10 +12,12 @@
 //! leave doubt, or belie a declaration, the router's health says so (`suspects`).
 //!
 //! The rest only chooses well. The collector that has had the source longest is preferred, so all replicas
-//! choose alike, unless its copy lacks most of the other's. The other's parcels wait half a second, and count
+//! choose alike, unless the other's copy is fuller (`audit`). The other's parcels wait half a second, and count
 //! if the preferred copy has not come by then. What falls inside the guard at such a handover is lost, and
 //! its window is marked partial.
 
+mod audit;
+mod cadence;
 mod landmarks;
 mod likeness;
 mod links;
@@ -173,9 +176,11 @@ impl Arbiter {
         }
     }
 
-    pub(crate) fn handle_parcel(&mut self, name: &NodeName, delivery: Delivery, now: Instant) {
-        let (parcel, last_break) = (&delivery.parcel, self.breaks.get(&delivery.stream.0).copied());
+    pub(crate) fn handle_parcel(&mut self, name: &NodeName, mut delivery: Delivery, now: Instant) {
+        let last_break = self.breaks.get(&delivery.stream.0).copied();
         let receiver = self.hear(delivery.feed(), name, now);
+        delivery.parcel.sent = receiver.prints.cadence.add(&delivery.parcel, last_break);
+        let parcel = &delivery.parcel;
         receiver.rank.0 = parcel.since;
         receiver.prints.add(parcel, now);
         receiver.prints.may_lack_through(last_break);
@@ -205,7 +210,7 @@ impl Arbiter {
     fn consider(&mut self, arrived: Instant, delivery: Delivery, now: Instant) {
         match self.receivers.decide(
             delivery.feed(),
-            delivery.parcel.sent,
+            &delivery.parcel,
             arrived,
             &self.strays,
             &self.replaying,
@@ -293,10 +298,13 @@ impl Arbiter {
         let all = self.shared.iter().flat_map(|feed| {
             self.receivers.relations(*feed).map(|(other, relation)| ((*feed, other), relation))
         });
-        all.filter(|((one, other), relation)| {
-            !(one.is_presumed_copy_of(*other) && *relation == Relation::Rival { behind_ms: 0 })
-        })
-        .collect()
+        self.receivers
+            .parted()
+            .chain(all)
+            .filter(|((one, other), relation)| {
+                !(one.is_presumed_copy_of(*other) && *relation == Relation::Rival { behind_ms: 0 })
+            })
+            .collect()
     }
 
     pub(crate) fn poll_ruling(&mut self) -> Option<Ruling> {
@@ -313,6 +321,7 @@ impl Arbiter {
                 group,
                 has_moved,
                 is_spare: self.is_spare(*feed),
+                omits_times: self.receivers.omits_times(*feed),
             });
         }
         shared

@@ -8,9 +8,10 @@ use std::time::Duration;
 use floodwall_alarm::{Feed, Relation};
 use floodwall_model::routers::ExportKind;
 use floodwall_model::{Epoch, Instant, NodeName, Time};
-use floodwall_wire::dual::{Clues, Machine, Source, Stamp, Stretch};
+use floodwall_wire::dual::{Clues, Machine, Parcel, Source, Stamp, Stretch};
 use rangemap::RangeSet;
 
+use super::audit::{Has, OVERDUE_MS, Surplus};
 use super::likeness::{Likeness, Prints, Votes};
 use super::links::Links;
 use super::newcomers::{Mark, Newcomer};
@@ -39,6 +40,10 @@ const SAME_BOOT_MS: u32 = 3_000;
 const OUTLASTED: Duration = Duration::from_secs(2);
 /// How long a router's old export may go on beside its new one.
 const OVERLAP: Duration = Duration::from_secs(10);
+/// A feed may be losing datagrams for this long after its numbers last showed a loss.
+const LOSING_MS: i64 = 30_000;
+/// When two feeds were last alike is remembered for longer than detection looks back.
+const PARTING: Duration = Duration::from_secs(180);
 
 /// What is known of one feed.
 pub(super) struct Receiver {
@@ -63,11 +68,17 @@ pub(super) struct Receiver {
     began_here: bool,
     group: Option<Source>,
     runs: Runs,
+    /// When the records of its latest clues were sent.
+    clued_through: Time,
+    /// How many sequence numbers it has skipped, and when it last did.
+    skipped: (u32, Option<Time>),
     /// The sending times counted from it, each widened by half a guard.
     pub(super) counted: RangeSet<i64>,
     pub(super) prints: Prints,
     /// How its parcels have fared among each other feed's.
     votes: BTreeMap<Feed, Votes>,
+    /// What it has had beyond each other feed.
+    surpluses: BTreeMap<Feed, Surplus>,
     /// Its last parcel was left out.
     pub(super) stands_by: bool,
     /// What was last left out, in case this feed is about to take over.
@@ -77,6 +88,10 @@ pub(super) struct Receiver {
 impl Receiver {
     pub(super) fn has_counted_near(&self, sent: Stretch, ms: i64) -> bool {
         self.counted.overlaps(&widen(sent, ms - GUARD_MS / 2))
+    }
+
+    fn has_lost_since(&self, sent: Time) -> bool {
+        self.skipped.1 >= Some(sent)
     }
 
     /// Whether the two have sent at the same time. If not, one may be the other after a restart, with its clock and its
@@ -149,6 +164,8 @@ pub(super) struct Receivers {
     pub(super) all: BTreeMap<Feed, Receiver>,
     pub(super) links: Links,
     newcomers: BTreeMap<Feed, Newcomer>,
+    /// Up to which of its sendings the first of a pair may have had the second's records, and when that was noted.
+    alike_through: BTreeMap<(Feed, Feed), (Time, Instant)>,
 }
 
 impl Receivers {
@@ -168,9 +185,12 @@ impl Receivers {
             began_here: false,
             group: None,
             runs: Runs::default(),
+            clued_through: Time::default(),
+            skipped: (0, None),
             counted: RangeSet::new(),
             prints: Prints::default(),
             votes: BTreeMap::new(),
+            surpluses: BTreeMap::new(),
             stands_by: false,
             left_out: VecDeque::new(),
         });
@@ -189,12 +209,16 @@ impl Receivers {
             (receiver.began_here, receiver.group) = (clues.is_new, clues.group);
         }
         receiver.clued_at.get_or_insert([now; 2])[1] = now;
+        receiver.clued_through = clues.sent.to;
+        if let Some(run) = clues.run.filter(|run| run.skipped != receiver.skipped.0) {
+            receiver.skipped = (run.skipped, Some(clues.sent.to));
+        }
         let mark =
             |number, sent: Time| Mark { number, clock_ms: (sent.0 as u32).wrapping_sub(clues.clock_offset) };
         let marks = [mark(clues.numbers[0], clues.sent.from), mark(clues.numbers[1], clues.sent.to)];
         receiver.marks.get_or_insert(marks)[1] = marks[1];
         (receiver.exporter, receiver.machine) = (Some(clues.exporter), clues.machine);
-        if let Some((_, Stamp::Agent(agent))) = clues.series.first() {
+        if let Some((_, Stamp::Agent(agent, _))) = clues.series.first() {
             receiver.agent = Some(*agent);
         }
         let lead = ((clues.sent.to.0 - now.0 / 1000) as u32).wrapping_sub(clues.clock_offset);
@@ -256,6 +280,11 @@ impl Receivers {
         copies.map(|other| other.source().min(feed.source())).min()
     }
 
+    /// See [`floodwall_wire::dual::Shared::omits_times`]. All kin must print alike.
+    pub(super) fn omits_times(&self, feed: Feed) -> bool {
+        self.kin(feed).any(|(kin, _)| self.links.of(*kin).any(|other| other.kin != feed.kin))
+    }
+
     /// A collector that has restarted may number kin in another order.
     pub(super) fn handle_restart(&mut self, id: CollectorId) {
         let renamed = self.all.keys().filter(|feed| feed.collector == id && feed.nth > 0);
@@ -296,6 +325,42 @@ impl Receivers {
         Likeness::of(self.votes(one, other), self.votes(other, one))
     }
 
+    /// How much later than a peer a feed may have the same records. Only kin's headers are sure to have one clock.
+    fn lag_ms(&self, feed: Feed, other: Feed) -> i64 {
+        match self.links.lag_ms(feed, other).filter(|_| feed.kin != other.kin) {
+            Some(lag) if (GUARD_MS..=LONGEST_LAG_MS).contains(&lag.abs()) => lag,
+            Some(_) => 0,
+            None => self.all[&feed].lag_behind(&self.all[&other]),
+        }
+    }
+
+    /// Whether a feed's router keeps sending it records that it does not send to the other.
+    fn has_more_than(&self, feed: Feed, other: Feed) -> bool {
+        self.all[&feed].surpluses.get(&other).is_some_and(|surplus| surplus.is_habit())
+    }
+
+    /// What becomes of a parcel whose time has been counted from `other`, which is its copy.
+    fn audit(&self, feed: Feed, parcel: &Parcel, other: Feed) -> Decision {
+        let (lag, are_kin) = (self.lag_ms(feed, other), feed.kin == other.kin);
+        let is_sure = are_kin
+            || self.links.are_sustained(feed, other)
+            || self.by_votes(feed, other) == Likeness::Copies;
+        let is_in_reach = lag > -OVERDUE_MS && !self.is_out_of_reach(feed, other);
+        match self.all[&other].prints.look_for((parcel.sent, &parcel.prints), lag, are_kin) {
+            _ if self.belie_declaration(feed, other) => Decision::Doubtful,
+            _ if !is_sure => Decision::Wait,
+            Has::All => Decision::Copy,
+            Has::NotAll if is_in_reach => Decision::Wait,
+            _ if self.has_more_than(feed, other) => Decision::Doubtful,
+            _ => Decision::Copy,
+        }
+    }
+
+    /// Whether two copies are too far apart for their parcels to be compared.
+    fn is_out_of_reach(&self, one: Feed, other: Feed) -> bool {
+        self.links.lag_ms(one, other).is_some_and(|lag| lag.abs() > LONGEST_LAG_MS)
+    }
+
     /// Whether two feeds are declared to be copies, and each has records that the other lacks.
     pub(super) fn belie_declaration(&self, one: Feed, other: Feed) -> bool {
         one.declared_with(other) == Some(ExportKind::Copies)
@@ -328,7 +393,9 @@ impl Receivers {
     /// How a feed stands to each of its peers. Detection may not hold one back for a lag that nothing has confirmed.
     pub(super) fn relations(&self, feed: Feed) -> impl Iterator<Item = (Feed, Relation)> {
         let known = self.peers(feed).map(move |(other, peer)| match self.likeness(feed, other) {
-            Likeness::Different => (other, Relation::Distinct),
+            Likeness::Different => {
+                (other, Relation::Distinct { since: self.alike_through.get(&(feed, other)).map(|it| it.0) })
+            }
             _ if !self.links.are_linked(feed, other) && feed.declared_with(other).is_none() => {
                 (other, Relation::Rival { behind_ms: 0 })
             }
@@ -338,13 +405,23 @@ impl Receivers {
         known.chain(strangers.map(|elder| (elder, Relation::Newcomer)))
     }
 
+    /// The pairs that were alike until lately, and are no longer compared.
+    pub(super) fn parted(&self) -> impl Iterator<Item = ((Feed, Feed), Relation)> {
+        let all = self.alike_through.iter();
+        all.filter(|((one, other), _)| {
+            !one.is_presumed_copy_of(*other) && !self.links.are_linked(*one, *other)
+        })
+        .map(|(pair, (since, _))| (*pair, Relation::Distinct { since: Some(*since) }))
+    }
+
     /// Whether `one`'s copy should count rather than `other`'s.
     fn prefers(&self, one: Feed, other: Feed, strays: &Strays) -> bool {
         let strays = |feed: Feed| strays.get(&feed.collector).is_some_and(|(_, strays)| *strays);
         let (ones, others) = (self.votes(one, other), self.votes(other, one));
         let demerit =
             |feed, other_is_fuller| (strays(feed), other_is_fuller, &self.all[&feed].rank, feed.source());
-        demerit(one, others.is_fuller(ones)) < demerit(other, ones.is_fuller(others))
+        demerit(one, (others.is_fuller(ones), self.has_more_than(other, one)))
+            < demerit(other, (ones.is_fuller(others), self.has_more_than(one, other)))
     }
 
     /// The other feeds that may have the same records.
@@ -409,12 +486,26 @@ impl Receivers {
         for other in self.peers(feed).map(|(other, _)| other).collect::<Vec<_>>() {
             let (ours, theirs, mut votes) = (&self.all[&feed], &self.all[&other], self.votes(feed, other));
             let read_at = progress.get(&other.collector).map(|(_, read_at)| *read_at).unwrap_or_default();
-            let (lag, mut other_way) = (ours.lag_behind(theirs), self.votes(other, feed));
+            let (lag, mut other_way) = (self.lag_ms(feed, other), self.votes(other, feed));
+            let mut surplus = ours.surpluses.get(&other).copied().unwrap_or_default();
+            if self.likeness(feed, other) == Likeness::Different {
+                surplus.forget(&ours.prints);
+            } else {
+                let is_excused = |sent: Stretch| {
+                    theirs.has_lost_since(sent.from.plus_ms(-OVERDUE_MS))
+                        || sent.from.plus_ms(-OVERDUE_MS) < theirs.rank.0
+                        || self.is_out_of_reach(feed, other)
+                };
+                surplus.update((&ours.prints, &theirs.prints), (lag, feed.kin == other.kin), is_excused, now);
+                if self.links.are_linked(feed, other) || votes.has_found() || other_way.has_found() {
+                    self.alike_through.insert((feed, other), (ours.clued_through, now));
+                }
+            }
             votes.update(&ours.prints, (&theirs.prints, other_way), lag, read_at, now);
             let are_different = Likeness::of(votes, other_way) == Likeness::Different;
             let is_overruled = match self.links.are_proved(feed, other) {
                 true => are_different,
-                false if are_different => false,
+                false if are_different || votes.overlap_with(other_way) => false,
                 false => {
                     votes.is_unsure() && other_way.is_unsure() && ours.runs.differ_from(&theirs.runs, lag)
                 }
@@ -422,7 +513,10 @@ impl Receivers {
             if is_overruled {
                 [votes, other_way] = [votes, other_way].map(|votes| votes.overruled(!are_different));
             }
-            self.all.entry(feed).and_modify(|ours| _ = ours.votes.insert(other, votes));
+            self.all.entry(feed).and_modify(|ours| {
+                ours.votes.insert(other, votes);
+                ours.surpluses.insert(other, surplus);
+            });
             self.all.entry(other).and_modify(|theirs| _ = theirs.votes.insert(feed, other_way));
         }
     }
@@ -430,7 +524,7 @@ impl Receivers {
     pub(super) fn decide(
         &self,
         feed: Feed,
-        sent: Stretch,
+        parcel @ &Parcel { sent, .. }: &Parcel,
         arrived: Instant,
         strays: &Strays,
         replaying: &BTreeSet<CollectorId>,
@@ -450,14 +544,21 @@ impl Receivers {
             if likeness == Likeness::SeemDifferent && waited > SECOND_THOUGHTS {
                 continue;
             }
+            let pause = Duration::from_millis(rival.prints.cadence.pause_ms().unsigned_abs());
+            let is_on_its_way = likeness == Likeness::Copies && replaying.contains(&other.collector);
             if self.may_have_counted(rival, feed, sent) {
-                match likeness {
-                    Likeness::Copies if self.belie_declaration(feed, other) => return Decision::Doubtful,
-                    Likeness::Copies => return Decision::Copy,
-                    _ if waited >= LONGEST_WAIT => return Decision::Doubtful,
-                    _ => decision = Decision::Wait,
+                match if likeness == Likeness::Copies {
+                    self.audit(feed, parcel, other)
+                } else {
+                    Decision::Wait
+                } {
+                    Decision::Wait if waited >= LONGEST_WAIT + 2 * pause && !is_on_its_way => {
+                        return Decision::Doubtful;
+                    }
+                    Decision::Wait => decision = Decision::Wait,
+                    ruled => return ruled,
                 }
-            } else if (waited < DEFERENCE || replaying.contains(&other.collector))
+            } else if (waited < DEFERENCE + pause || replaying.contains(&other.collector))
                 && self.prefers(other, feed, strays)
                 && now - rival.heard_at < PRESENCE
             {
@@ -470,8 +571,15 @@ impl Receivers {
     /// Forgets the feeds that `is_gone` picks, old prints, and the links that nothing upholds.
     pub(super) fn tidy(&mut self, is_gone: impl Fn(Feed, &Receiver) -> bool, now: Instant) {
         self.all.retain(|feed, receiver| !is_gone(*feed, receiver));
-        let is_upheld = |(one, other): &(Feed, Feed)| self.by_votes(*one, *other) == Likeness::Copies;
-        let lapsed: BTreeSet<_> = self.links.lapsed().filter(|pair| !is_upheld(pair)).collect();
+        self.alike_through.retain(|_, (_, noted_at)| now - *noted_at < PARTING);
+        let is_upheld = |(one, other): &(Feed, Feed)| {
+            self.by_votes(*one, *other) == Likeness::Copies
+                || self.votes(*one, *other).overlap_with(self.votes(*other, *one))
+        };
+        let is_losing = |feed| {
+            self.all.get(&feed).is_some_and(|it| it.has_lost_since(it.clued_through.plus_ms(-LOSING_MS)))
+        };
+        let lapsed: BTreeSet<_> = self.links.lapsed(is_losing).filter(|pair| !is_upheld(pair)).collect();
         self.links.retain(
             |one, other| {
                 self.all.contains_key(&one)
@@ -481,10 +589,14 @@ impl Receivers {
             now,
         );
         for feed in self.all.keys().copied().collect::<Vec<_>>() {
-            let lags = self.peers(feed).map(|(other, peer)| (other, self.all[&feed].lag_behind(peer).abs()));
+            let lags = self.peers(feed).map(|(other, peer)| {
+                let pauses = self.all[&feed].prints.cadence.pause_ms() + peer.prints.cadence.pause_ms();
+                (other, self.lag_ms(feed, other).abs() + 2 * pauses)
+            });
             let lags: BTreeMap<_, _> = lags.collect();
             self.all.entry(feed).and_modify(|receiver| {
                 receiver.votes.retain(|other, _| lags.contains_key(other));
+                receiver.surpluses.retain(|other, _| lags.contains_key(other));
                 let lag = lags.into_values().max().unwrap_or(0);
                 receiver.prints.tidy(lag, now);
                 receiver.runs.tidy(lag);

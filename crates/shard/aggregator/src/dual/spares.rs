@@ -71,7 +71,7 @@ impl Arbiter {
             if is_spare { &mut sent.spared } else { &mut sent.totalled }
                 .insert(widen(clues.sent, GUARD_MS / 2));
             let has_totalled = |(other, relation)| match relation {
-                Relation::Distinct => false,
+                Relation::Distinct { .. } => false,
                 Relation::Newcomer => true,
                 // Before a feed was shared, all of it was totalled.
                 Relation::Rival { behind_ms } => self.spares.feeds.get(&other).is_none_or(|theirs: &Sent| {

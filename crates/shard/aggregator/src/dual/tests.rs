@@ -403,7 +403,7 @@ fn an_export_that_may_be_a_copy_over_five_minutes_late_is_reported_once() {
             clues.machine = machines[usize::from(source == 3)];
             match clues.machine {
                 Machine::Booted(boot) => clues.clock_offset += boot,
-                Machine::Agent => clues.series[0].1 = Stamp::Agent(agents[source as usize]),
+                Machine::Agent => clues.series[0].1 = Stamp::Agent(agents[source as usize], 0),
                 Machine::Unknown => {}
             }
             receivers.add_clues(Feed::new(source, 0), &"collector-0".into(), &clues, Instant(ms * 1000));

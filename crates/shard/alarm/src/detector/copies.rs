@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Range, RangeInclusive};
 
+use floodwall_model::Time;
 use floodwall_model::routers::ExportKind;
 use floodwall_wire::alarm::SLICE_MS;
 use floodwall_wire::dual::{COPIES, PARTS, Source};
@@ -83,8 +84,9 @@ impl Feed {
 /// How one feed stands to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Relation {
-    /// They have different records, as behind a load balancer.
-    Distinct,
+    /// They have different records, as behind a load balancer. If they were copies before, that holds only for what the
+    /// first has sent `since` then.
+    Distinct { since: Option<Time> },
     /// They may have the same, and the first takes them to have been sent this much later.
     Rival { behind_ms: i64 },
     /// The first is new, and may yet prove a copy of the second. It counts alone, or all such older feeds do. This holds
@@ -108,6 +110,8 @@ struct Heard {
 struct Standing {
     /// Those that may have the same records, each with how much later than there this one may have them.
     rivals: SmallVec<[(Feed, Slice); 1]>,
+    /// Those that may have had the same records, each with the last slice in which this one sent such.
+    former: Vec<(Feed, Slice)>,
     /// Those beside which it is a [`Relation::Newcomer`].
     elders: Vec<Feed>,
 }
@@ -118,6 +122,26 @@ pub(super) struct Copies {
     /// The feeds that may have a copy. It is kept up as feeds and relations change, since every reading of a log needs it.
     shared: HashMap<Feed, Standing>,
     relations: Relations,
+    /// The slice of each [`Relation::Distinct`] that has a beginning.
+    partings: BTreeMap<(Feed, Feed), Slice>,
+}
+
+/// The feeds that do not count in a log, each with the last slice of sending for which that holds.
+#[derive(Default)]
+pub(super) struct LeftOut(HashMap<Feed, Slice>);
+
+impl LeftOut {
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn through(&self, feed: Feed) -> Option<Slice> {
+        self.0.get(&feed).copied()
+    }
+
+    pub(super) fn contains(&self, piece: &Piece) -> bool {
+        Some(piece.sent()) <= self.through(feed_of(piece))
+    }
 }
 
 pub(super) fn feed_of(piece: &Piece) -> Feed {
@@ -131,12 +155,17 @@ pub(super) fn worth(piece: &Piece) -> f64 {
 
 impl Copies {
     /// Returns whether a newcomer's hold has ended.
-    pub(super) fn set_relations(&mut self, relations: Relations) -> bool {
+    pub(super) fn set_relations(&mut self, relations: Relations, slice: impl Fn(Time) -> Slice) -> bool {
         if relations == self.relations {
             return false;
         }
         let is_released = (self.relations.iter())
             .any(|(pair, was)| *was == Relation::Newcomer && relations.get(pair) != Some(was));
+        let parting = |(pair, relation): (&_, &_)| match *relation {
+            Relation::Distinct { since } => Some((*pair, slice(since?))),
+            _ => None,
+        };
+        self.partings = relations.iter().filter_map(parting).collect();
         self.relations = relations;
         self.review_all();
         is_released
@@ -153,11 +182,12 @@ impl Copies {
         let presumed = self.feeds.range(feed.family()).map(|(other, _)| *other).filter(|other| {
             feed.is_presumed_copy_of(*other) && !self.relations.contains_key(&(feed, *other))
         });
+        let former = self.partings.range(feed.pairs()).map(|((_, other), last)| (*other, *last)).collect();
         let mut standing =
-            Standing { rivals: presumed.map(|other| (other, GUARD)).collect(), elders: Vec::new() };
+            Standing { rivals: presumed.map(|other| (other, GUARD)).collect(), former, elders: Vec::new() };
         for ((_, other), relation) in self.relations.range(feed.pairs()) {
             match relation {
-                Relation::Distinct => {}
+                Relation::Distinct { .. } => {}
                 Relation::Newcomer => standing.elders.push(*other),
                 Relation::Rival { behind_ms } => {
                     standing.rivals.push((*other, GUARD + (behind_ms / SLICE_MS) as Slice))
@@ -167,7 +197,7 @@ impl Copies {
         for other in standing.rivals.iter().map(|(rival, _)| rival).chain(&standing.elders) {
             self.shared.entry(*other).or_default();
         }
-        if !standing.rivals.is_empty() || !standing.elders.is_empty() {
+        if !standing.rivals.is_empty() || !standing.former.is_empty() || !standing.elders.is_empty() {
             self.shared.insert(feed, standing);
         }
     }
@@ -224,22 +254,26 @@ impl Copies {
     }
 
     /// The copies that do not count among a log's recent pieces.
-    pub(super) fn left_out(&self, log: &Log) -> HashSet<Feed> {
+    pub(super) fn left_out(&self, log: &Log) -> LeftOut {
         if self.shared.is_empty() {
-            return HashSet::default();
+            return LeftOut::default();
         }
         log.with_outline(|outline| self.outweighed(log.recent(), outline.weights(log.recent())))
     }
 
-    fn outweighed(&self, pieces: &VecDeque<Piece>, packets: &Weights) -> HashSet<Feed> {
+    fn outweighed(&self, pieces: &VecDeque<Piece>, packets: &Weights) -> LeftOut {
+        let mut through = HashMap::default();
         let (mut left_out, mut newcomers) = (HashSet::default(), BTreeMap::new());
         for (feed, (_, own)) in packets {
-            let Some(Standing { rivals, elders }) = self.shared.get(feed) else { continue };
-            let mut rivals = rivals.iter().filter_map(|(rival, _)| packets.get_key_value(rival));
+            let Some(Standing { rivals, former, elders }) = self.shared.get(feed) else { continue };
             let rank = |feed: &Feed| (self.is_spare(*feed), *feed);
-            let is_outweighed = rivals
-                .any(|(rival, (_, theirs))| theirs > own || (theirs == own && rank(rival) < rank(feed)));
-            left_out.extend(is_outweighed.then_some(*feed));
+            let outweighs = |(rival, _): &(Feed, Slice)| {
+                packets
+                    .get(rival)
+                    .is_some_and(|(_, theirs)| theirs > own || (theirs == own && rank(rival) < rank(feed)))
+            };
+            left_out.extend(rivals.iter().any(outweighs).then_some(*feed));
+            through.extend(former.iter().filter(|it| outweighs(it)).map(|(_, last)| (*feed, *last)).max());
             newcomers.extend((!elders.is_empty()).then_some((feed, (own, elders))));
         }
         for (feed, (own, elders)) in newcomers {
@@ -260,7 +294,8 @@ impl Copies {
                 left_out.extend(elders);
             }
         }
-        left_out
+        through.extend(left_out.into_iter().map(|feed| (feed, Slice::MAX)));
+        LeftOut(through)
     }
 
     /// The recent pieces that count, and lie in some slices.
@@ -274,7 +309,8 @@ impl Copies {
         log.recent_in(slices).filter(move |piece| {
             left_out.is_empty() || {
                 last.take_if(|(feed, _)| *feed != feed_of(piece));
-                !last.get_or_insert_with(|| (feed_of(piece), left_out.contains(&feed_of(piece)))).1
+                last.get_or_insert_with(|| (feed_of(piece), left_out.through(feed_of(piece)))).1
+                    < Some(piece.sent())
             }
         })
     }
@@ -287,15 +323,21 @@ impl Copies {
     ) -> Option<impl Fn(usize, &Piece) -> bool + use<>> {
         let left_out = Some(self.left_out(log)).filter(|left_out| !left_out.is_empty())?;
         let mut folded = HashMap::<Feed, Slice>::default();
-        for piece in log.recent().range(..due).filter(|piece| !left_out.contains(&feed_of(piece))) {
+        for piece in log.recent().range(..due).filter(|piece| !left_out.contains(piece)) {
             let newest = folded.entry(feed_of(piece)).or_insert(piece.sent());
             *newest = piece.sent().max(*newest);
         }
-        let near =
-            |feed| self.rivals(feed).filter_map(|(rival, guard)| Some(folded.get(&rival)? + guard)).max();
-        let near: HashMap<_, _> = left_out.into_iter().map(|feed| (feed, near(feed))).collect();
+        let near = |feed| {
+            let former =
+                self.shared.get(&feed).into_iter().flat_map(|it| &it.former).map(|(it, _)| (*it, GUARD));
+            self.rivals(feed)
+                .chain(former)
+                .filter_map(|(rival, guard)| Some(folded.get(&rival)? + guard))
+                .max()
+        };
+        let near: HashMap<_, _> = left_out.0.keys().map(|feed| (*feed, near(*feed))).collect();
         Some(move |place, piece: &Piece| {
-            near.get(&feed_of(piece)).is_some_and(|near| place < due || Some(piece.sent()) <= *near)
+            left_out.contains(piece) && (place < due || Some(piece.sent()) <= near[&feed_of(piece)])
         })
     }
 }

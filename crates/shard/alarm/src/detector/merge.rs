@@ -84,14 +84,25 @@ impl Detector {
         self.add_family_signs(&plan, collector, v6);
     }
 
+    /// Adds spare signs to each other.
+    pub(super) fn add_signs_apart(&mut self, (v4, v6): &(Signs<4>, Signs<16>)) {
+        let (plan, times, mut warm) = (self.plan.clone(), (self.newest_quarter(), self.now), Vec::new());
+        self.spares.warmth.count(&self.admission.unhushed(v4), times, &mut warm);
+        self.spares.warmth.count(&self.admission.unhushed(v6), times, &mut warm);
+        warm.into_iter().for_each(|warm| self.watch_warm(&plan, warm));
+    }
+
+    fn newest_quarter(&self) -> i64 {
+        (slice_of(self.now) + i64::from(AHEAD)).div_euclid(QUARTER)
+    }
+
     fn add_family_signs<const N: usize>(&mut self, plan: &Plan, collector: CollectorId, signs: &Signs<N>)
     where
         IpAddr: From<[u8; N]>,
     {
         let signs = &*self.admission.unhushed(signs);
         let mut warm = std::mem::take(&mut self.warm);
-        let newest = (slice_of(self.now) + i64::from(AHEAD)).div_euclid(QUARTER);
-        self.warmth.count(signs, (newest, self.now), &mut warm);
+        self.warmth.count(signs, (self.newest_quarter(), self.now), &mut warm);
         self.carriers.count(collector, signs, self.now);
         warm.drain(..).for_each(|warm| self.watch_warm(plan, warm));
         self.warm = warm;

@@ -287,7 +287,10 @@ impl Detector {
 
     /// Says what is known of which sources are copies.
     pub fn set_relations(&mut self, relations: Relations) {
-        if self.tree.copies.set_relations(relations) {
+        let mut copies = std::mem::take(&mut self.tree.copies);
+        let is_released = copies.set_relations(relations, |time| self.slice(time));
+        self.tree.copies = copies;
+        if is_released {
             // The seconds of the hold have only been judged in parts.
             let from = self.slice(self.now.plus_ms(-HELD_MS));
             for (target, node) in &mut self.tree.nodes {
@@ -382,6 +385,7 @@ impl Detector {
             self.forget_old_plans();
             self.tidy_shapes();
             self.warmth.forget_old(self.now);
+            self.spares.warmth.forget_old(self.now);
         }
         self.fold_logs();
         found

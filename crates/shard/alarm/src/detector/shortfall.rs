@@ -50,7 +50,7 @@ impl Copies {
         let (mut counted, mut others) = (BTreeMap::<(Feed, Slice), f64>::new(), Vec::new());
         let near = slices.start.saturating_sub(APART)..slices.end.saturating_add(APART);
         for (place, piece) in log.recent_in(near).enumerate() {
-            if !left_out.contains(&feed_of(piece)) {
+            if !left_out.contains(piece) {
                 *counted.entry((feed_of(piece), piece.share.last)).or_default() +=
                     f64::from(piece.share.sums[0]);
             } else if is_meant(place, piece) {

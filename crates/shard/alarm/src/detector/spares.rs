@@ -3,6 +3,9 @@
 //! Counted twice, signs would have every target watched that is at half of its limit, and totals would be too high. So
 //! collectors are told which of their sources are *spare*. For a moment after any change, a router may be in two collectors'
 //! totals or in none. The caller knows when, and the floods that went as totals are muted for that time.
+//!
+//! A spare copy may have records that the other lacks, so the spare signs are also added up by themselves. Of a flood at twice
+//! its limit, one of the two sums has enough to have it watched.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -14,6 +17,7 @@ use rangemap::RangeSet;
 
 use super::series::{Piece, Slice};
 use super::tree::wider;
+use super::warmth::Warmth;
 use super::{CollectorId, Detector};
 use crate::HORIZON;
 
@@ -39,6 +43,7 @@ struct Held {
 #[derive(Default)]
 pub(super) struct Spares {
     by_collector: Vec<Held>,
+    pub(super) warmth: Warmth,
     /// The slices of which some spare source has had the only copy.
     pub(super) lacking: RangeSet<Slice>,
     /// The latest stretch of time in which some collector's totals are refused.
@@ -111,6 +116,7 @@ impl Detector {
         } else if !alarm.spare.is_empty() {
             held.signs.push_back((now, alarm.spare_signs.clone()));
         }
+        self.add_signs_apart(&alarm.spare_signs);
     }
 
     /// The place of the target whose totals may hold a copy of a piece, which is for the log at `place`. A blocked carpet

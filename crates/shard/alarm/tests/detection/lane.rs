@@ -178,7 +178,8 @@ fn a_long_flow_that_two_collectors_get_counts_once_and_is_not_lost_with_either()
 fn different_records_from_one_address_add_up_once_that_is_known() {
     let mut shard = shard();
     let [one, other] = [0, 1].map(|collector| floodwall_alarm::Feed::new(0, collector));
-    let distinct = [(one, other), (other, one)].map(|pair| (pair, floodwall_alarm::Relation::Distinct));
+    let distinct =
+        [(one, other), (other, one)].map(|pair| (pair, floodwall_alarm::Relation::Distinct { since: None }));
     shard.detector.set_relations(distinct.into());
     (0..2).for_each(|collector| copy(&mut shard, collector, 85, 0..3000, 0));
     assert_eq!(targets(&shard.play()), ["10.1.2.3/32"]);

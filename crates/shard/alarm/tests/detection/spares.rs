@@ -47,6 +47,13 @@ fn traffic_at_half_of_its_limit_is_not_watched_for_its_second_copy() {
 }
 
 #[test]
+fn a_flood_that_only_the_spare_copy_has_is_found() {
+    let mut shard = paired();
+    export(&mut shard, 1..2, (&victim(), Udp), 200, 1000..3000);
+    assert_eq!(targets(&shard.play_until(2000)), ["10.1.2.3/32"]);
+}
+
+#[test]
 fn a_blocked_flood_goes_as_totals_and_each_second_is_read_once_and_what_is_new_is_found() {
     let mut shard = paired();
     shard.watch_ms[1] = 150;

@@ -1,0 +1,180 @@
+//! Two exports that are copies only in part, or only for a time, or that leave at different moments.
+
+use floodwall_model::routers::ExportKind;
+use floodwall_wire::query::Status;
+
+use crate::export::Format::{Ipfix, Sflow, Untimed, V5};
+use crate::export::{Export, Format, PPS};
+use crate::rig::{REPLICAS, Rig};
+
+const FORMATS: [Format; 4] = [V5, Ipfix, Untimed, Sflow];
+const END: i64 = 26_000;
+
+/// The seconds that some replica calls complete, and in which it is over 4% from the router's packets.
+async fn wrong_windows(rig: &mut Rig) -> Vec<(i64, u64)> {
+    let mut wrong = Vec::new();
+    for (second, replica) in (1..20).flat_map(|second| REPLICAS.map(|replica| (second, replica))) {
+        let part = rig.part(replica, second).await;
+        let packets = part.findings.total.packets;
+        wrong.extend(
+            (part.status == Status::Complete && packets.abs_diff(PPS) > PPS / 25)
+                .then_some((second, packets)),
+        );
+    }
+    wrong
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_that_only_the_newer_export_has_is_blocked_and_counted() {
+    let pairs = FORMATS.map(|format| (format, format)).into_iter().chain([(V5, Ipfix)]);
+    for ((one, other), is_declared) in pairs.flat_map(|pair| [(pair, false), (pair, true)]) {
+        let whole = Export { victims_lanes: 1, ..Export::new(one, 0..END) };
+        let fuller = Export { format: other, during: 500..END, ..whole.second() };
+        let exports = [Export { omits: Some((0, 0..1)), ..whole }, fuller];
+        let mut rig = match is_declared {
+            true => Rig::declared(&exports, 1000, ExportKind::Copies).await,
+            // No 16 records in a row are the same, so nothing would link two formats.
+            false if matches!((one, other), (V5, Ipfix)) => continue,
+            false => Rig::start(&exports, 1000).await,
+        };
+        rig.run_until(END).await;
+        assert!(rig.crossed_at.is_some_and(|at| at < 3_500), "{:?} of {exports:#?}", rig.crossed_at);
+        assert_eq!(wrong_windows(&mut rig).await, [], "{exports:#?}");
+        assert_eq!(rig.windows(8..20).await, [(true, 10)], "{exports:#?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn when_the_counted_copy_begins_to_leave_records_out_the_other_takes_over() {
+    for (one, other) in [(Sflow, Sflow), (Ipfix, Ipfix), (V5, Ipfix)] {
+        let whole = Export::new(one, 0..END);
+        let fuller = Export { format: other, during: 500..END, ..whole.second() };
+        let exports = [Export { omits: Some((10_000, 0..1)), ..whole }, fuller];
+        let mut rig = Rig::start(&exports, 75).await;
+        rig.run_until(END).await;
+        assert_eq!((wrong_windows(&mut rig).await, rig.crossed_at), (vec![], None), "{exports:#?}");
+        assert_eq!(rig.windows(15..20).await, [(true, 10)], "{exports:#?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_each_have_records_of_their_own_leave_windows_partial() {
+    for whole in FORMATS.map(|format| Export::new(format, 0..END)) {
+        let second = Export { omits: Some((0, 1..2)), ..whole.second() };
+        let exports = [Export { omits: Some((0, 0..1)), ..whole }, second];
+        let mut rig = Rig::start(&exports, 75).await;
+        rig.run_until(END).await;
+        assert_eq!((wrong_windows(&mut rig).await, rig.crossed_at), (vec![], None), "{exports:#?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_become_halves_add_up_only_from_then_on() {
+    for whole in FORMATS.map(|format| Export::new(format, 0..END)) {
+        for second in [whole.second(), whole.elsewhere()] {
+            let half = |export, lanes| Export { omits: Some((10_000, lanes)), ..export };
+            let exports = [half(whole.clone(), 0..2), half(second, 2..4)];
+            let mut rig = Rig::start(&exports, 75).await;
+            rig.run_until(END).await;
+            assert_eq!((wrong_windows(&mut rig).await, rig.crossed_at), (vec![], None), "{exports:#?}");
+            assert_eq!(rig.windows(17..20).await, [(true, 10)], "{exports:#?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_leave_at_different_moments_count_once() {
+    for (format, apart) in FORMATS.into_iter().flat_map(|format| [(format, 300), (format, 500)]) {
+        let first = Export { turns: Some((1000, 100)), in_a_datagram: 10, ..Export::new(format, 0..END) };
+        let exports = [first.clone(), Export { turns: Some((1000, 100 + apart)), ..first.second() }];
+        let mut rig = Rig::start(&exports, 75).await;
+        rig.run_until(END).await;
+        assert_eq!((rig.windows(8..20).await, rig.crossed_at), (vec![(true, 10)], None), "{exports:#?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn samples_under_two_agent_addresses_are_copies_if_their_uptimes_agree() {
+    let first = Export::new(Sflow, 0..END);
+    for (booted, tenths) in [(first.booted, 10), (first.booted - 5_000, 20)] {
+        let mut rig =
+            Rig::start(&[first.clone(), Export { agent: 10, booted, ..first.elsewhere() }], 75).await;
+        rig.run_until(END).await;
+        assert_eq!(
+            (rig.windows(8..20).await, rig.crossed_at.is_some()),
+            (vec![(true, tenths)], tenths == 20)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_routers_that_have_shared_a_few_records_soon_add_up_again() {
+    let first = Export::new(V5, 0..END);
+    let second = Export { format: Sflow, seed: 1, borrows: 10_000..10_200, ..first.elsewhere() };
+    let mut rig = Rig::start(&[first, second], 30).await;
+    rig.run_until(END).await;
+    let windows = rig.windows(8..14).await;
+    assert!(windows.iter().all(|(is_complete, tenths)| !is_complete || *tenths == 20), "{windows:?}");
+    assert_eq!(rig.windows(14..20).await, [(true, 20)]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a copy caused a block"]
+async fn known_issue_copies_from_two_addresses_that_both_lose_much_from_the_start_block_nothing() {
+    let first = Export {
+        arriving: 0..76,
+        luck: 651,
+        in_a_datagram: 4,
+        turns: Some((200, 120)),
+        seed: 11,
+        ..Export::new(Sflow, 0..END)
+    };
+    let second = Export {
+        arriving: 0..90,
+        luck: 596,
+        in_a_datagram: 11,
+        turns: Some((200, 150)),
+        ..first.elsewhere()
+    };
+    let mut rig = Rig::start(&[first, second], 75).await;
+    rig.run_until(8_000).await;
+    assert_eq!(rig.crossed_at, None, "a copy caused a block");
+}
+
+/// One router's two exports, which differ in any of the ways above, and may begin to lose datagrams.
+fn any_pair(seed: u64) -> [Export; 2] {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let first = Export { seed, ..Export::new(FORMATS[random.usize(..4)], 0..END) };
+    let mut pair = [first.clone(), if random.bool() { first.second() } else { first.elsewhere() }];
+    let from = random.i64(6_000..14_000);
+    let omitted =
+        random.choice([[0..0, 0..0], [0..1, 0..0], [0..0, 0..3], [0..1, 1..2], [0..2, 2..4]]).unwrap();
+    let (is_lossy, every) = (random.u8(..3) == 0, random.choice([0, 0, 200, 500, 1000]).unwrap());
+    for (export, lanes) in pair.iter_mut().zip(omitted) {
+        export.omits = Some((from, lanes));
+        export.turns = (every > 0).then(|| (every, random.i64(0..every)));
+        export.in_a_datagram = random.usize(1..if every > 0 { 12 } else { 3 });
+        export.arriving.end = if is_lossy { random.u64(50..=100) } else { 100 };
+        (export.luck, export.loses_from) = (random.u64(..1000), from);
+    }
+    pair
+}
+
+/// `FLOODWALL_PAIRS=FIRST..END` tries other seeds.
+#[tokio::test(start_paused = true)]
+async fn no_pair_blocks_three_quarters_of_a_limit_or_misses_a_flood_or_leaves_a_complete_window_wrong() {
+    let seeds = std::env::var("FLOODWALL_PAIRS").unwrap_or("0..24".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let mut failures = Vec::new();
+    for seed in first.parse().unwrap()..end.parse::<u64>().unwrap() {
+        let is_flood = seed % 4 == 0;
+        let mut rig = Rig::start(&any_pair(seed), if is_flood { 400 } else { 75 }).await;
+        rig.run_until(END).await;
+        let wrong = wrong_windows(&mut rig).await;
+        if !wrong.is_empty() || rig.crossed_at.is_some() != is_flood {
+            println!("seed {seed}: crossed at {:?}, wrong {wrong:?}, {:?}", rig.crossed_at, any_pair(seed));
+            failures.push(seed);
+        }
+    }
+    assert_eq!(failures, [0; 0]);
+}

@@ -1,0 +1,91 @@
+//! Checks that the copy which counts has what the other has.
+//!
+//! Two exports can be copies of most records and not of all, as when one flow monitor names only one destination. Parcels are
+//! sums, so the union of two cannot be made. But it is the fuller copy if that has all of the other's records. So the prints of
+//! a parcel that is left out are looked for in the counted copy. If one is missing, the parcel's windows are partial, and if that
+//! goes on, the fuller copy is preferred.
+
+use std::time::Duration;
+
+use floodwall_model::{Instant, Time};
+use floodwall_wire::dual::{PRINTS, Stretch, UNTIMED};
+
+use super::GUARD_MS;
+use super::likeness::{Printed, Prints};
+
+/// A record is looked for this far from its place, in case the two collectors disagree about the router's clock.
+const REACH_MS: i64 = 10 * GUARD_MS;
+/// A record will not come any more once its feed has sent this far past its place.
+pub(super) const OVERDUE_MS: i64 = 1_000;
+/// Records that go missing for this long are no accident, and that is remembered for so long.
+const HABIT: (i64, Duration) = (1_000, Duration::from_secs(60));
+
+/// What a feed has of another's parcel.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Has {
+    All,
+    /// It has all that could be tried.
+    Sample,
+    NotAll,
+    Unknown,
+}
+
+impl Prints {
+    /// The parcel's records may be here `lag_ms` earlier. Only kin are sure to give their times alike.
+    pub(super) fn look_for(&self, (sent, prints): (Stretch, &[u32]), lag_ms: i64, are_kin: bool) -> Has {
+        let places = [sent, sent.earlier_by(lag_ms)];
+        let is_within = |ms, printed: &Printed| places.iter().any(|place| printed.sent.is_within(ms, *place));
+        let mut near: Vec<_> = self.recent.iter().filter(|printed| is_within(REACH_MS, printed)).collect();
+        near.sort_by_key(|printed| !is_within(GUARD_MS / 4, printed));
+        let threshold = near.iter().map(|printed| printed.listed_up_to()).min().unwrap_or(u32::MAX);
+        let tried = &prints[..prints.partition_point(|print| *print <= threshold)];
+        if tried.iter().all(|print| near.iter().any(|printed| printed.has(*print))) {
+            return if tried.len() == prints.len() && prints.len() < PRINTS { Has::All } else { Has::Sample };
+        }
+        let has_times = |prints: &[u32]| prints.iter().any(|print| print & UNTIMED == 0);
+        let are_comparable = are_kin || !(has_times(prints) || near.iter().any(|it| has_times(&it.prints)));
+        let is_printed = self.unprinted_through < Some(sent.cover(places[1]).from.plus_ms(-GUARD_MS));
+        if are_comparable && is_printed { Has::NotAll } else { Has::Unknown }
+    }
+}
+
+/// What one feed has lately had beyond another, though that one has lost nothing on the way.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Surplus {
+    tried_through: u64,
+    /// When the first and the last such parcel were sent, and when the last was found.
+    seen: Option<(Time, Time, Instant)>,
+}
+
+impl Surplus {
+    pub(super) fn is_habit(self) -> bool {
+        self.seen.is_some_and(|(first, last, _)| last.ms_since(first) >= HABIT.0)
+    }
+
+    /// What two feeds had while they were no copies says nothing of them once they are.
+    pub(super) fn forget(&mut self, ours: &Prints) {
+        *self = Self { tried_through: ours.recent.back().map_or(0, |newest| newest.serial), seen: None };
+    }
+
+    /// Tries those of `ours` that are overdue among `theirs`. Nothing is held against a feed that `is_excused`.
+    pub(super) fn update(
+        &mut self,
+        (ours, theirs): (&Prints, &Prints),
+        (lag_ms, are_kin): (i64, bool),
+        is_excused: impl Fn(Stretch) -> bool,
+        now: Instant,
+    ) {
+        self.seen.take_if(|(.., found_at)| now - *found_at >= HABIT.1);
+        let untried = ours.recent.partition_point(|printed| printed.serial <= self.tried_through);
+        let is_overdue =
+            |printed: &&Printed| theirs.through.ms_since(printed.sent.to) + lag_ms.min(0) > OVERDUE_MS;
+        for Printed { serial, sent, prints, .. } in ours.recent.range(untried..).take_while(is_overdue) {
+            self.tried_through = *serial;
+            if !is_excused(sent.cover(sent.earlier_by(lag_ms)))
+                && theirs.look_for((*sent, prints), lag_ms, are_kin) == Has::NotAll
+            {
+                self.seen = Some((self.seen.map_or(sent.to, |(first, ..)| first), sent.to, now));
+            }
+        }
+    }
+}
