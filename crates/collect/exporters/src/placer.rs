@@ -13,7 +13,7 @@ use crate::span::{Ms, SECOND, Span};
 /// What the error of an offset may amount to.
 pub(crate) const TOLERANCE: Ms = 25;
 
-/// Among flows with good times, one that ended up to this long ago has only waited in the cache.
+/// A flow that ended up to this long ago has only waited in the cache.
 const OLDEST: Ms = 86_400 * SECOND;
 /// So much doubt is no slack, since the detector itself rounds every time to a slice of this length.
 pub(crate) const GRAIN: Ms = SLICE_MS;
@@ -189,12 +189,12 @@ impl Placer {
         let (kind, flow) = self.dating.read(times);
         let scale =
             kind.and_then(|kind| if kind == self.kind { Some(&self.main) } else { self.other.as_ref() });
-        let Some(Scale { header, lateness, latest, fence, has_stepped, stamps_well, .. }) = scale else {
+        let Some(Scale { header, lateness, latest, fence, has_stepped, .. }) = scale else {
             return self.ending_now(Self::length_of(times), times != FlowTimes::AtExport, self.is_astray());
         };
         let (from, to) = (header + flow.from, header + flow.to);
         // A flow that began before a step back can seem to end before its start.
-        let is_old = *stamps_well && !has_stepped && (self.sent.to - OLDEST..self.sent.to).contains(&to);
+        let is_old = !has_stepped && (self.sent.to - OLDEST..self.sent.to).contains(&to);
         if to < from || !(is_old || self.is_believable(to, *latest)) {
             let is_too_late = (1..=*lateness).contains(&(to - latest));
             return self.ending_now(to - from, true, *has_stepped || is_too_late || self.is_astray());

@@ -90,7 +90,12 @@ fn typed(cursor: &mut Cursor, expanded: bool, value_bits: u32) -> Option<(u32, u
 #[inline]
 fn interface(cursor: &mut Cursor, expanded: bool) -> Option<u32> {
     let (format, value) = typed(cursor, expanded, 30)?;
-    Some(if format == 0 { value } else { 0 })
+    Some(match (format, value) {
+        // An expanded sample may set all of its 32 bits, as a compact one sets its 30.
+        (0, u32::MAX) => DEVICE_ITSELF,
+        (0, index) => index,
+        _ => 0,
+    })
 }
 
 #[inline]

@@ -110,8 +110,6 @@ pub(crate) struct Scale {
     pub(crate) suspected: Option<Ms>,
     /// A flow with an unbelievable end may have been stamped before a step.
     pub(crate) has_stepped: bool,
-    /// It has lately stamped flows believably.
-    pub(crate) stamps_well: bool,
 }
 
 impl Scale {
@@ -125,7 +123,6 @@ impl Scale {
             doubt: Doubt::default(),
             suspected: None,
             has_stepped: true,
-            stamps_well: false,
         }
     }
 }
@@ -662,7 +659,6 @@ impl Clock {
             fence: self.fence_at(arrived),
             doubt: self.doubt(arrived, lag),
             suspected: self.suspected.take(),
-            stamps_well: front.is_some_and(|front| arrived - front.arrived < HABIT),
             has_stepped: fence.stands() || (front.is_some() && arrived - self.unbelievable.from < 2 * SECOND),
         }
     }

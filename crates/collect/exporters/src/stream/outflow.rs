@@ -192,6 +192,11 @@ impl Stream {
         if let Some((span, slack)) = blurred {
             cx.outlet.windows.note_slack(span, slack);
         }
+        let precision = self.timeline.clock_precision();
+        if precision > EXACT && self.timeline.has_stamps() {
+            let ends = Span { from: oldest.to - precision, to: latest_end + precision };
+            cx.outlet.windows.note_slack(ends, precision);
+        }
         // The last record stands for the time until the next, and a sample for the time until the next datagram.
         let spacing = (SECOND as f32 / self.pace.most_records().max(1.0)) as Ms;
         self.timeline.fill(

@@ -31,6 +31,13 @@ fn an_expanded_sample_has_wide_interface_numbers() {
 }
 
 #[test]
+fn an_expanded_sample_may_give_the_device_itself_in_32_bits() {
+    let body = [words(&[9, 0, 2, 512, 0, 0, 0, u32::MAX, 0, 9, 1]), header()].concat();
+    let record = decode(&sflow(&[tagged(3, &body)])).unwrap().records[0];
+    assert_eq!((record.input, record.output, record.direction), (0, 9, Direction::Egress));
+}
+
+#[test]
 fn the_data_source_tells_the_direction() {
     let direction = |ports| decode(&sflow(&[flow_sample(ports, &[header()])])).unwrap().records[0].direction;
     assert_eq!([[7, 7, 8], [7, 7, 7]].map(direction), [Direction::Ingress; 2]);
