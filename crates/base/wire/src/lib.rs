@@ -63,7 +63,7 @@ pub enum Message {
     // Collectors spool deltas to disk, so the variants before those keep their numbers.
     Alarm(alarm::Alarm),
     Watch(alarm::Watch),
-    /// A collector's exporters, which replicas keep for it and give back when it connects. Empty if they have none.
+    /// A collector's exporters, which replicas keep for it.
     Roster(bytes::Bytes),
     /// The exporters that a collector waits for. It is sent twice a second.
     Awaited(Vec<gap::Awaited>),
@@ -80,6 +80,11 @@ pub enum Message {
     Unheard(Vec<floodwall_model::NodeName>),
     /// The named replica's evidence, from a controller that hears it.
     PassedEvidence(floodwall_model::NodeName, evidence::Evidence),
+    /// What a replica gives a collector that connects: its own roster, which is empty if there is none, and the other collectors'.
+    Rosters {
+        own: bytes::Bytes,
+        others: Vec<bytes::Bytes>,
+    },
     /// How long ago the sender was last in touch with these enforcers. The first on a connection names all that it has met.
     EdgesMet(Vec<(floodwall_model::NodeName, std::time::Duration)>),
 
@@ -119,7 +124,8 @@ impl Message {
             Self::Watch(_) | Self::Ack(_) => (from, to) == (Aggregator, Collector),
             Self::LookoutAlarm(..) => (from, to) == (Collector, Aggregator),
             Self::LookoutWatch(..) => (from, to) == (Aggregator, Collector),
-            Self::Roster(_) => matches!((from, to), (Collector, Aggregator) | (Aggregator, Collector)),
+            Self::Roster(_) => matches!((from, to), (Collector, Aggregator)),
+            Self::Rosters { .. } => matches!((from, to), (Aggregator, Collector)),
 
             Self::Replica(_) | Self::Minutes(_) => (from, to) == (Aggregator, Aggregator),
 

@@ -66,6 +66,8 @@ pub(crate) struct Collector {
     believes_at: Option<Instant>,
     /// When those were saved.
     saved_at: Option<Time>,
+    /// When the newest roster that a replica has given back was sent.
+    recollected_at: Option<Time>,
     /// What waits for each shard's next alarm.
     clues: Vec<Vec<Clues>>,
     alarms: VecDeque<(ShardId, Alarm)>,
@@ -100,6 +102,7 @@ impl Collector {
             ticked_through: since.instant,
             believes_at: Some(since.instant + VOUCHING[0]),
             saved_at: learned.saved_at,
+            recollected_at: None,
             clues: Vec::new(),
             alarms: VecDeque::new(),
         }
@@ -110,8 +113,16 @@ impl Collector {
     }
 
     pub(crate) fn recollect(&mut self, roster: &Roster, sent_at: Option<Time>) {
-        self.intake.exporters.recollect(roster, sent_at > self.saved_at);
+        self.intake.exporters.recollect(roster, sent_at > self.saved_at.max(self.recollected_at));
+        self.recollected_at = self.recollected_at.max(sent_at);
         self.believes_at = self.believes_at.map(|at| at.min(self.intake.sink.now.instant + VOUCHING[1]));
+    }
+
+    /// Takes another collector's roster.
+    pub(crate) fn compare_rates(&mut self, other: &Roster, sent_at: Option<Time>) {
+        if sent_at > self.saved_at {
+            self.intake.exporters.compare_rates(other);
+        }
     }
 
     pub(crate) fn forwarder(&mut self) -> &mut Forwarder {
@@ -150,6 +161,7 @@ impl Collector {
         for moved in shared.iter().filter(|it| it.has_moved) {
             sink.printer.streams_of(moved.source).for_each(|id| self.intake.exporters.handle_move(id));
         }
+        self.intake.exporters.end_absences(|id, kin| sink.printer.has_moved(id, kin, shared));
     }
 
     pub(crate) fn handle_clock(&mut self, now: Moment) {

@@ -177,8 +177,8 @@ impl<S: Socket> Driver<S> {
                         self.rationed.remove(&peer.name);
                         self.collector.forwarder().handle_lost(&peer.name, clock.instant());
                     }
-                    Input::Message(peer, Message::Roster(roster)) => {
-                        self.keepers.handle_roster(peer.name, &roster, &mut self.collector);
+                    Input::Message(peer, Message::Rosters { own, others }) => {
+                        self.keepers.handle_roster(peer.name, &own, &others, &mut self.collector);
                     }
                     Input::Message(..) => {}
                 },

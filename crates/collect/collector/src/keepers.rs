@@ -22,9 +22,18 @@ pub(crate) struct Keepers {
 }
 
 impl Keepers {
-    pub(crate) fn handle_roster(&mut self, from: NodeName, copy: &[u8], collector: &mut Collector) {
+    pub(crate) fn handle_roster(
+        &mut self,
+        from: NodeName,
+        copy: &[u8],
+        others: &[impl AsRef<[u8]>],
+        collector: &mut Collector,
+    ) {
         // After its first copy, a replica has only what this process has told it.
         if self.has_roster.insert(from, false).is_none() {
+            for (other, sent_at) in others.iter().filter_map(|it| postcard::from_bytes(it.as_ref()).ok()) {
+                collector.compare_rates(&other, sent_at);
+            }
             let (roster, sent_at) = postcard::from_bytes(copy).unwrap_or_default();
             collector.recollect(&roster, sent_at);
         }

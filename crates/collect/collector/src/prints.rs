@@ -137,6 +137,13 @@ impl Printer {
         self.streams.iter().filter(move |(_, stream)| stream.source == source).map(|(id, _)| *id)
     }
 
+    /// Whether a stream that this run has not heard is said to have moved. Its number among its kin is not known, so all must have.
+    pub(crate) fn has_moved(&self, id: &StreamId, kin: u32, shared: &[Shared]) -> bool {
+        let name = self.declared.export_of(id).unwrap_or(kin.into());
+        let mut named = shared.iter().filter(|it| it.source & !((MOST_KIN - 1) << 32) == name).peekable();
+        named.peek().is_some() && named.all(|it| it.has_moved)
+    }
+
     /// Begins a datagram with these flows, and returns its stream's name.
     pub(crate) fn begin(&mut self, flows: &Flows, now: Instant) -> Source {
         let Sending { header, earliest, latest, .. } = *flows.sending;

@@ -110,8 +110,11 @@ fn seconds(ms: Ms) -> f64 {
 fn other_faults(health: &ExporterHealth, exporter: &Exporter, now: Ms) -> Vec<String> {
     let mut faults = Vec::from_iter(exporter.rates.fault(now));
     let is_missed = |stream: &Stream| stream.carries_flows && stream.is_missed(now);
-    if let Some((id, stream)) = exporter.streams.iter().find(|(_, stream)| is_missed(stream)) {
-        let (domain, port, silence) = (id.domain, id.source.port(), seconds(now - stream.pace.last_heard));
+    let missed =
+        exporter.streams.iter().filter(|(_, it)| is_missed(it)).map(|(id, it)| (*id, it.pace.last_heard));
+    let absent = exporter.absent_streams(now).filter(|(_, last_heard)| now - last_heard > WARM_UP);
+    if let Some((id, last_heard)) = missed.chain(absent).next() {
+        let (domain, port, silence) = (id.domain, id.source.port(), seconds(now - last_heard));
         faults.push(format!("nothing heard for {silence:.0} s of its domain {domain} from port {port}"));
     }
     if let Some([one, other]) =

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::announced::Pass;
 use crate::field::Scratch;
-use crate::sessions::Sessions;
+use crate::sessions::{Domain, Sessions};
 use crate::{Datagram, Format, Header, Skip, StreamId, sets, sflow, v5};
 
 /// Why a whole datagram was refused.
@@ -123,6 +123,17 @@ impl Decoder {
     /// A hash of each stream's announced rates. It is the same after saving and loading.
     pub fn rate_digests(&self) -> BTreeSet<u64> {
         self.sessions.rate_digests()
+    }
+
+    /// A hash of each domain's rates, which is the same at any collector that has heard them.
+    pub fn domain_rates(&self) -> BTreeSet<(Domain, u64)> {
+        self.sessions.domain_rates()
+    }
+
+    /// Forgets the loaded rates of the domains of which another collector has since `heard` others. Returns what
+    /// [`Self::release_rates`] does.
+    pub fn contradict_rates(&mut self, heard: &BTreeSet<(Domain, u64)>) -> Vec<IpAddr> {
+        self.sessions.contradict_rates(heard)
     }
 
     /// Gives no record the rates that have just been loaded, until they are released.

@@ -27,3 +27,4 @@ mod v5;
 pub use datagram::{Datagram, Format, Header, RateChange, SampleSource, Skip, Skips, StreamId, Timeouts};
 pub use decoder::{Decoder, Refused};
 pub use record::{Direction, FlowEnd, FlowTimes, Given, Record};
+pub use sessions::Domain;

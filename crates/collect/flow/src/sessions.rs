@@ -37,6 +37,15 @@ pub(crate) struct Key {
     sender: u8,
 }
 
+/// An exporter's address, format and domain, which are the same at all of its destinations.
+pub type Domain = (IpAddr, Format, u32);
+
+impl Key {
+    fn without_port(self) -> Domain {
+        (self.address, self.format, self.domain)
+    }
+}
+
 impl From<StreamId> for Key {
     fn from(stream: StreamId) -> Self {
         Self {
@@ -147,6 +156,23 @@ impl Sessions {
     pub(crate) fn rate_digests(&self) -> BTreeSet<u64> {
         let current = self.sessions.iter().filter(|(_, session)| !session.run.is_replaced);
         current.filter_map(|(key, session)| session.rate_digest(*key)).collect()
+    }
+
+    pub(crate) fn domain_rates(&self) -> BTreeSet<(Domain, u64)> {
+        let current =
+            self.sessions.iter().filter(|(_, it)| !it.run.is_replaced && !it.announced.rates.are_withheld);
+        current.filter_map(|(key, it)| Some((key.without_port(), it.announced.rates.digest(())?))).collect()
+    }
+
+    pub(crate) fn contradict_rates(&mut self, heard: &BTreeSet<(Domain, u64)>) -> Vec<IpAddr> {
+        let is_contradicted = |(key, session): &(&Key, &Session)| {
+            let domain = key.without_port();
+            heard.range((domain, 0)..=(domain, u64::MAX)).next().is_some()
+                && session.announced.rates.digest(()).is_some_and(|own| !heard.contains(&(domain, own)))
+        };
+        let contradicted = self.sessions.iter().filter(is_contradicted);
+        let outdated: BTreeSet<_> = contradicted.filter_map(|(_, it)| it.announced.rates.loaded_as).collect();
+        self.release_rates(|_, digest| outdated.contains(&digest).then_some(true))
     }
 
     pub(crate) fn rate_statements(&self, address: IpAddr) -> u64 {

@@ -297,8 +297,10 @@ impl Driver {
     }
 
     fn handle_collector_up(&mut self, collector: NodeName) {
-        let roster = self.rosters.get(&collector).cloned().unwrap_or_default();
-        self.uplink.env.net.send(&collector, &Message::Roster(roster));
+        let own = self.rosters.get(&collector).cloned().unwrap_or_default();
+        let others =
+            self.rosters.iter().filter(|(name, _)| **name != collector).map(|(_, it)| it.clone()).collect();
+        self.uplink.env.net.send(&collector, &Message::Rosters { own, others });
         self.replica.handle_collector_up(collector);
     }
 

@@ -11,6 +11,7 @@ mod pairs;
 mod readings;
 mod reflectors;
 mod restarts;
+mod returns;
 mod rig;
 mod unequal;
 mod whole_flows;

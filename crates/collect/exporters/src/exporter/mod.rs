@@ -1,5 +1,6 @@
 //! One router: its streams, and what it has sent that cannot be counted yet.
 
+mod absent;
 mod waits;
 
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use floodwall_flow::{Datagram, Decoder, Format, Header, Skip, StreamId};
 use floodwall_model::ExporterCounters;
 use floodwall_model::routers::{Router, Settings};
 
+use self::absent::Absence;
 use crate::Flows;
 use crate::gaps::{Marks, Reason};
 use crate::held::{Held, Unfinished};
@@ -40,6 +42,7 @@ pub(crate) struct Exporter {
     pub(crate) has_left: bool,
     /// Windows before this lack it, because it was known before the collector restarted and had not been heard since.
     pub(crate) absent_until: Ms,
+    absences: BTreeMap<StreamId, Absence>,
     pub(crate) senders: Senders,
     pub(crate) streams: BTreeMap<StreamId, Stream>,
     pub(crate) counters: ExporterCounters,
@@ -53,6 +56,8 @@ pub(crate) struct Exporter {
     pub(crate) inherited_lag: Ms,
     /// Its sFlow was busy before the collector restarted, and has been listened for since then.
     pub(crate) expected_since: Option<Ms>,
+    /// Its rates are from a disk that may be old, and no other node has had its say. What they scale is no evidence.
+    pub(crate) has_unconfirmed_rates: bool,
     /// Faults that belong to no stream that is still here.
     marks: Marks,
     /// A template or an option has come since held datagrams were last tried.
@@ -72,6 +77,7 @@ impl Exporter {
             former_name: None,
             has_left: false,
             absent_until: LONG_AGO,
+            absences: BTreeMap::new(),
             senders: Senders::default(),
             streams: BTreeMap::new(),
             counters: ExporterCounters::default(),
@@ -83,6 +89,7 @@ impl Exporter {
             held: Held::default(),
             inherited_lag: 0,
             expected_since: None,
+            has_unconfirmed_rates: false,
             ticked_at: now,
             marks: Marks::default(),
             learned: false,
@@ -186,6 +193,7 @@ impl Exporter {
         let arrived = self.local(arrived);
         let id = datagram.header.stream;
         self.note_rate_changes(datagram, arrived);
+        let is_unconfirmed = self.is_unconfirmed(datagram);
         let Some(stream) = self.streams.get_mut(&id) else { return };
         if stream.is_stale_copy(datagram, arrived, remembers_since) {
             self.counters.duplicate_datagrams += 1;
@@ -228,6 +236,9 @@ impl Exporter {
             cx.counters,
         );
         stream.ports.correct(datagram, arrived);
+        if is_unconfirmed {
+            datagram.records.iter_mut().for_each(|record| record.is_suspect = true);
+        }
         stream.pass_on(datagram, arrived, &mut cx);
 
         if let Some(records) = undone {
@@ -241,6 +252,10 @@ impl Exporter {
                 self.give_up(&unfinished);
             }
         }
+    }
+
+    fn is_unconfirmed(&self, datagram: &Datagram) -> bool {
+        self.has_unconfirmed_rates && datagram.rate_from_options && self.router.sampling_rate.is_none()
     }
 
     /// The change was made at some time before this, so every window that is still open is in doubt.
@@ -320,6 +335,7 @@ impl Exporter {
     ) {
         decoder.decode_again(unfinished.header, &unfinished.payload, datagram);
         let sifted = self.rates.sift(datagram, &self.router, unfinished.arrived);
+        let is_unconfirmed = self.is_unconfirmed(datagram);
         let news = unfinished.news(&mut datagram.records);
         let (Some(news), Some(stream)) = (news, self.streams.get_mut(&unfinished.header.stream)) else {
             return self.give_up(&unfinished);
@@ -340,6 +356,7 @@ impl Exporter {
         unfinished.unknown_sets = unknown_sets;
         stream.timeline.observe_stamps(datagram);
         stream.ports.correct(datagram, unfinished.arrived);
+        datagram.records.iter_mut().for_each(|record| record.is_suspect |= is_unconfirmed);
         let mut cx = Context {
             router: &self.router,
             rate_changes: &self.rate_changes,
@@ -372,6 +389,7 @@ impl Exporter {
 
     /// Ends streams that have been replaced, and forgets the past.
     pub(crate) fn tidy(&mut self, now: Ms, decoder: &mut Decoder) {
+        self.end_absences(now);
         let now = self.local(now);
         self.rate_changes.tidy(now);
         if self.repeats.have_ceased(decoder.rate_statements(self.router.address), now) {

@@ -34,13 +34,13 @@ impl Exporter {
     /// From when it may still hold traffic, and for how long it holds flows.
     pub(crate) fn unreported(&self, now: Ms) -> Option<(Ms, Ms)> {
         let each = self.awaited().filter_map(|stream| stream.unreported(self.local(now), &self.router));
-        let absent = (now < self.absent_until).then_some((LONG_AGO, self.inherited_lag));
+        let absent = (now < self.lacking_until()).then_some((LONG_AGO, self.inherited_lag));
         each.chain(absent).reduce(|(from, lag), other| (from.min(other.0), lag.max(other.1)))
     }
 
     pub(crate) fn lack(&self, window: Span, now: Ms) -> Lack {
         let mut lack = Lack::default();
-        if window.from < self.absent_until {
+        if window.from < self.lacking_until() {
             lack.add(Reason::Absent, 1.0);
         }
         for stream in self.awaited() {

@@ -116,6 +116,8 @@ pub struct Exporters {
     started_at: Ms,
     /// No window closes before then, unless a replica says which exporters there were.
     recollecting_until: Ms,
+    /// How many replicas have said so.
+    recollections: usize,
     now: Ms,
     reviewed_at: Ms,
     reviews: usize,
@@ -156,6 +158,7 @@ impl Exporters {
             streams: 0,
             started_at: now,
             recollecting_until: LONG_AGO,
+            recollections: 0,
             now,
             reviewed_at: now,
             reviews: 0,

@@ -2,11 +2,13 @@
 //!
 //! Without it, a restart would turn a silent router's partial windows into complete ones, and take the router off the
 //! list that operators see. The collector keeps it on its disk, and the replicas keep a copy in case that is lost
-//! or old. The copy also shows whether the sampling rates on that disk are still the routers'.
+//! or old. The copy also shows whether the sampling rates on that disk are still the routers', and so do the rosters of the other
+//! collectors, which have gone on listening meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
+use floodwall_flow::{Domain, StreamId};
 use floodwall_model::{Epoch, Time};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +16,7 @@ use super::{Exporters, MAX_EXPORTERS};
 use crate::exporter::{Exporter, settings_of};
 use crate::health::PROMPT;
 use crate::span::{LONG_AGO, Ms, SECOND};
-use crate::stream::{GONE, WARM_UP};
+use crate::stream::{GONE, WARM_UP, source_of};
 
 /// Lags are rounded up to this, so that the roster seldom changes.
 const LAG_GRAIN: Ms = 100;
@@ -37,6 +39,10 @@ pub struct Roster {
     busy: BTreeSet<IpAddr>,
     /// See [`floodwall_flow::Decoder::rate_digests`].
     rates: BTreeSet<u64>,
+    /// See [`floodwall_flow::Decoder::domain_rates`]. They are only those of exporters that are being heard.
+    domain_rates: BTreeSet<(Domain, u64)>,
+    /// The streams that windows wait for, and when each silent one was last heard.
+    streams: BTreeMap<StreamId, Option<Epoch>>,
 }
 
 impl Exporters {
@@ -54,15 +60,30 @@ impl Exporters {
                 .lags
                 .extend((lag > PROMPT).then_some((name, (lag + LAG_GRAIN - 1) / LAG_GRAIN * LAG_GRAIN)));
             roster.silent_since.extend(is_silent.then_some((name, last_heard.epoch())));
+            let epoch = |moment: Ms| Time(moment + self.windows.shift()).epoch();
+            roster
+                .streams
+                .extend(exporter.expected_streams(self.now).map(|(id, since)| (id, since.map(epoch))));
             roster.sources.extend((exporter.source != name).then_some((name, exporter.source)));
             roster.former_names.extend(exporter.former_name.map(|former| (name, former)));
         }
+        roster.domain_rates = self.decoder.domain_rates();
+        roster.domain_rates.retain(|((name, ..), _)| {
+            let is_heard = self
+                .exporters
+                .get(name)
+                .is_some_and(|it| it.is_heard() && !it.has_left && !it.has_unconfirmed_rates);
+            is_heard && !roster.silent_since.contains_key(name)
+        });
         roster
     }
 
     /// Keeps windows open until [`Self::recollect`] is called, or for a minute. A collector's own disk may be empty or old,
     /// so the rates on it are withheld until then too, or until [`Self::believe_saved_rates`].
     pub fn await_recollection(&mut self) {
+        for ((name, ..), _) in self.decoder.domain_rates() {
+            self.exporters.entry(name).and_modify(|exporter| exporter.has_unconfirmed_rates = true);
+        }
         self.decoder.withhold_rates();
         self.recollecting_until = self.now + LONGEST_RECOLLECTION;
     }
@@ -71,23 +92,53 @@ impl Exporters {
     /// can show that the rates on that are outdated.
     pub fn recollect(&mut self, roster: &Roster, is_newer: bool) {
         if self.now - self.started_at < GONE {
-            self.inherit(roster);
+            self.take_over(roster, is_newer);
             let is_outdated = |name, digest| {
                 let differs = !roster.rates.contains(&digest);
                 (roster.names.contains(&name) && (is_newer || !differs)).then_some(differs)
             };
             self.release_rates(is_outdated);
         }
-        self.recollecting_until = LONG_AGO;
+        (self.recollecting_until, self.recollections) = (LONG_AGO, self.recollections + 1);
+        // One replica may have restarted too, and know nothing. If two have, no more is to be learned.
+        for (name, exporter) in &mut self.exporters {
+            exporter.has_unconfirmed_rates &= self.recollections < 2 && !roster.names.contains(name);
+        }
     }
 
-    /// Applies the saved rates that no other node has spoken of.
+    /// Forgets the saved rates that another collector's roster contradicts. It must be newer than the disk.
+    pub fn compare_rates(&mut self, other: &Roster) {
+        let misled = self.decoder.contradict_rates(&other.domain_rates);
+        if !misled.is_empty() {
+            self.handle_released(misled);
+        }
+    }
+
+    /// Stops windows from waiting for the streams of an earlier run that have gone on elsewhere, once they have had the time to
+    /// be heard here.
+    pub fn end_absences(&mut self, has_moved: impl Fn(&StreamId, u32) -> bool) {
+        if (WARM_UP..GONE).contains(&(self.now - self.started_at)) {
+            for exporter in self.exporters.values_mut() {
+                let absent = exporter.absent_streams(self.now).map(|(id, _)| id);
+                for id in Vec::from_iter(absent.filter(|id| has_moved(id, source_of(id)))) {
+                    exporter.end_absence(id, self.now);
+                }
+            }
+        }
+    }
+
+    /// Applies the saved rates that no other node has spoken of. They count records, but prove no flood until one has.
     pub fn believe_saved_rates(&mut self) {
         self.release_rates(|_, _| Some(false));
     }
 
     fn release_rates(&mut self, is_outdated: impl Fn(IpAddr, u64) -> Option<bool>) {
-        for name in self.decoder.release_rates(is_outdated) {
+        let misled = self.decoder.release_rates(is_outdated);
+        self.handle_released(misled);
+    }
+
+    fn handle_released(&mut self, misled: Vec<IpAddr>) {
+        for name in misled {
             self.exporters.entry(name).and_modify(|exporter| exporter.doubt_rates(self.now));
         }
         self.exporters.values_mut().for_each(|exporter| exporter.learned = true);
@@ -96,12 +147,27 @@ impl Exporters {
     /// Takes over the exporters of an earlier run. Windows lack each until it is heard, or has been silent for as long
     /// as any exporter is waited for.
     pub fn inherit(&mut self, roster: &Roster) {
+        self.take_over(roster, true);
+    }
+
+    /// Only a roster that `is_newer` than any before says which streams a known exporter has.
+    fn take_over(&mut self, roster: &Roster, is_newer: bool) {
+        let (now, shift) = (self.now, self.windows.shift());
+        let last_heard = |silent_since: Option<&Epoch>| {
+            silent_since
+                .map_or(now, |epoch| epoch.saturating_mul(SECOND).saturating_sub(shift).clamp(LONG_AGO, now))
+        };
         for &name in &roster.names {
+            let streams = roster.streams.iter().filter(|(id, _)| id.source.ip() == name);
+            let streams = streams.map(|(id, since)| (*id, last_heard(since.as_ref())));
             let lag = roster.lags.get(&name).copied().unwrap_or(0);
             if let Some(exporter) = self.exporters.get_mut(&name) {
                 // The first replica to answer may itself have restarted, and know nothing.
                 if self.now - self.started_at < LONGEST_RECOLLECTION {
                     exporter.recollect(lag, roster.busy.contains(&name), self.now);
+                    if is_newer {
+                        exporter.inherit_streams(streams, now);
+                    }
                 }
                 continue;
             }
@@ -111,12 +177,9 @@ impl Exporters {
             let (source, former_name) =
                 (*roster.sources.get(&name).unwrap_or(&name), roster.former_names.get(&name).copied());
             let Some(router) = settings_of(name, source, former_name, &self.settings) else { continue };
-            let silent_since = roster
-                .silent_since
-                .get(&name)
-                .map(|epoch| epoch.saturating_mul(SECOND).saturating_sub(self.windows.shift()));
             let mut exporter = Exporter::new(router, source, self.now);
-            exporter.last_heard = silent_since.unwrap_or(self.now).clamp(LONG_AGO, self.now);
+            exporter.last_heard = last_heard(roster.silent_since.get(&name));
+            exporter.inherit_streams(streams, now);
             exporter.absent_until = exporter.last_heard + GONE;
             (exporter.inherited_lag, exporter.former_name) = (lag, former_name);
             exporter.expected_since = roster.busy.contains(&name).then_some(self.started_at);

@@ -88,7 +88,7 @@ pub(crate) struct Stream {
     sample_loss: SampleLoss,
 }
 
-fn source_of(id: &StreamId) -> u32 {
+pub(crate) fn source_of(id: &StreamId) -> u32 {
     let address = id.source.ip();
     xxh3_64(
         format!("{address} {} {} {}", id.format.name(), id.domain, id.agent.unwrap_or(address)).as_bytes(),

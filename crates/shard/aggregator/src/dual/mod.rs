@@ -50,6 +50,9 @@ use crate::streams::{CollectorId, StreamId};
 const GUARD_MS: i64 = 200;
 /// What was counted is remembered this long, and for as long as its windows can change.
 const MEMORY: Duration = Duration::from_secs(360);
+/// A feed that has moved away from an absent collector is remembered until that has been back for so long, or for a day.
+const RETURN_MS: i64 = 30_000;
+const MEMORY_OF_A_MOVE: Duration = Duration::from_secs(86_400);
 /// Beyond this many waiting parcels, the oldest are left out at once.
 const MAX_WAITING: usize = 65_536;
 
@@ -334,8 +337,19 @@ impl Arbiter {
         self.receivers.all.values_mut().for_each(|receiver| receiver.counted.remove(forgotten.clone()));
         let has_counted = |receiver: &Receiver| receiver.counted.overlaps(&(i64::MIN..time.0));
         let waits = |feed| self.waiting.iter().any(|(_, delivery)| delivery.feed() == feed);
+        let is_away = |id| {
+            let lately = time.plus_ms(-RETURN_MS);
+            self.progress.get(&id).is_none_or(|(_, read_at)| *read_at < lately)
+                || self.breaks.get(&id) > Some(&lately)
+        };
+        let untold =
+            self.shared.iter().filter(|feed| is_away(feed.collector) && self.receivers.has_moved(**feed));
+        let untold: BTreeSet<_> = untold.copied().collect();
+        let memory = |feed| if untold.contains(&feed) { MEMORY_OF_A_MOVE } else { MEMORY };
         self.receivers.tidy(
-            |feed, receiver| now - receiver.heard_at >= MEMORY && !has_counted(receiver) && !waits(feed),
+            |feed, receiver| {
+                now - receiver.heard_at >= memory(feed) && !has_counted(receiver) && !waits(feed)
+            },
             now,
         );
         let all = &self.receivers.all;

@@ -1,0 +1,35 @@
+//! A collector that returns knows which streams to wait for.
+
+use crate::export::Export;
+use crate::export::Format::{Ipfix, Sflow};
+use crate::rig::Rig;
+
+/// The windows from 15 s after the first collector, which is down from 12 s on, has returned.
+async fn windows_after_a_return(exports: &[Export], second: i64) -> Vec<(bool, u64)> {
+    let mut rig = Rig::start(exports, 30).await;
+    rig.run_until(12_000).await;
+    rig.kill_collector(0);
+    rig.run_until(1000 * second).await;
+    rig.start_collector(0);
+    rig.run_until(1000 * (second + 25)).await;
+    rig.windows(second + 15..second + 20).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_line_card_is_awaited_unless_another_has_taken_its_place() {
+    for format in [Ipfix, Sflow] {
+        let card = |domain, during| Export { domain, seed: domain.into(), ..Export::new(format, during) };
+        let cards = [card(1, 0..40_000), card(2, 0..8_000), card(3, 14_000..40_000)];
+        assert_eq!(windows_after_a_return(&cards[..2], 13).await, [(false, 10)]);
+        assert_eq!(windows_after_a_return(&cards, 13).await, [(true, 20)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_router_that_moved_while_its_collector_was_down_is_not_awaited() {
+    for second in [25, 400] {
+        let old = Export { in_a_datagram: 20, ..Export::new(Ipfix, 0..12_000) };
+        let exports = [old.clone(), Export { during: 15_000..1000 * (second + 25), ..old.second() }];
+        assert_eq!(windows_after_a_return(&exports, second).await, [(true, 10)], "{second}");
+    }
+}
