@@ -35,10 +35,13 @@ pub(crate) fn convert(transaction: &WriteTransaction) -> Result {
         spool.insert(id.value(), &*decode(bytes.value()).map(sketched).map(frame).unwrap_or_default())?;
     }
     transaction.delete_table(blocks)?;
+    convert_roster(transaction)
+}
 
-    // It ends with the roster, of which 0.3.0 and 0.4.0 saved fewer fields. An empty map is one zero byte.
+/// What was learned ends with the roster, of which every release saved fewer fields. An empty map is one zero byte.
+pub(crate) fn convert_roster(transaction: &WriteTransaction) -> Result {
     let mut learned = transaction.open_table(TableDefinition::<(), (i64, &[u8])>::new("learned"))?;
-    let padded = learned.get(())?.map(|saved| (saved.value().0, [saved.value().1, &[0; 5]].concat()));
+    let padded = learned.get(())?.map(|saved| (saved.value().0, [saved.value().1, &[0; 7]].concat()));
     if let Some((saved_at, bytes)) = padded {
         learned.insert((), (saved_at, &*bytes))?;
     }

@@ -97,3 +97,18 @@ async fn a_replica_that_missed_a_change_of_rate_does_not_erase_a_current_disks()
     rig.play(6).await;
     assert_eq!(rig.notes(0).merged(first + 1).packets, SECOND.packets / 4);
 }
+
+#[tokio::test(start_paused = true)]
+async fn saved_rates_that_no_replica_has_confirmed_block_nobody() {
+    let mut rig = Rig::detecting(2 * SECOND.packets).await;
+    restart_on_an_old_disk(&mut rig, false).await;
+    REPLICAS.into_iter().for_each(|replica| rig.world.isolate(replica));
+    for nth in 0..3_000 {
+        if nth == 1_500 {
+            rig.world.heal();
+        }
+        rig.send_record(rig.world.now());
+        sleep_ms(3).await;
+    }
+    assert_eq!(rig.crossings(), 0);
+}

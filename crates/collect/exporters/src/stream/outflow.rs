@@ -194,7 +194,8 @@ impl Stream {
         }
         let precision = self.timeline.clock_precision();
         if precision > EXACT && self.timeline.has_stamps() {
-            let ends = Span { from: oldest.to - precision, to: latest_end + precision };
+            let ends =
+                Span { from: oldest.to - precision, to: (latest_end + precision).min(arrived + SECOND) };
             cx.outlet.windows.note_slack(ends, precision);
         }
         // The last record stands for the time until the next, and a sample for the time until the next datagram.

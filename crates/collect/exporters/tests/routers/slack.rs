@@ -73,7 +73,8 @@ fn health_and_windows_give_the_slack() {
     };
     assert_eq!(slack(Format::Sflow, 20, 1), [0; 2]);
     assert_eq!(slack(Format::Sflow, 750, 1), [750; 2]);
-    assert_eq!(slack(Format::Ipfix, 1_000, 1), [0; 2]);
+    assert_eq!(slack(Format::Ipfix, 20, 1), [0; 2]);
+    assert!(matches!(slack(Format::Ipfix, 1_000, 1), [0, 999..=1_000]));
     assert_eq!(slack(Format::Ipfix, 20, 1_000), [1_000; 2]);
 }
 

@@ -70,8 +70,9 @@ pub(super) struct Receiver {
     runs: Runs,
     /// When the records of its latest clues were sent.
     clued_through: Time,
-    /// How many sequence numbers it has skipped, and when it last did.
-    skipped: (u32, Option<Time>),
+    /// How many sequence numbers it has skipped, and when the latest of those were sent.
+    skipped: u32,
+    losses: RangeSet<i64>,
     /// The sending times counted from it, each widened by half a guard.
     pub(super) counted: RangeSet<i64>,
     pub(super) prints: Prints,
@@ -90,8 +91,9 @@ impl Receiver {
         self.counted.overlaps(&widen(sent, ms - GUARD_MS / 2))
     }
 
-    fn has_lost_since(&self, sent: Time) -> bool {
-        self.skipped.1 >= Some(sent)
+    /// Its collector reports such a loss itself, and knows its size.
+    fn has_lost_near(&self, sent: Stretch) -> bool {
+        self.losses.overlaps(&widen(sent, GUARD_MS))
     }
 
     /// Whether the two have sent at the same time. If not, one may be the other after a restart, with its clock and its
@@ -186,7 +188,8 @@ impl Receivers {
             group: None,
             runs: Runs::default(),
             clued_through: Time::default(),
-            skipped: (0, None),
+            skipped: 0,
+            losses: RangeSet::new(),
             counted: RangeSet::new(),
             prints: Prints::default(),
             votes: BTreeMap::new(),
@@ -209,9 +212,10 @@ impl Receivers {
             (receiver.began_here, receiver.group) = (clues.is_new, clues.group);
         }
         receiver.clued_at.get_or_insert([now; 2])[1] = now;
-        receiver.clued_through = clues.sent.to;
-        if let Some(run) = clues.run.filter(|run| run.skipped != receiver.skipped.0) {
-            receiver.skipped = (run.skipped, Some(clues.sent.to));
+        let before = std::mem::replace(&mut receiver.clued_through, clues.sent.to);
+        if let Some(run) = clues.run.filter(|run| run.skipped != receiver.skipped) {
+            receiver.skipped = run.skipped;
+            receiver.losses.insert(widen(Stretch { from: before.min(clues.sent.from), ..clues.sent }, 0));
         }
         let mark =
             |number, sent: Time| Mark { number, clock_ms: (sent.0 as u32).wrapping_sub(clues.clock_offset) };
@@ -345,12 +349,13 @@ impl Receivers {
         let is_sure = are_kin
             || self.links.are_sustained(feed, other)
             || self.by_votes(feed, other) == Likeness::Copies;
+        let is_lost = self.all[&other].has_lost_near(parcel.sent.cover(parcel.sent.earlier_by(lag)));
         let is_in_reach = lag > -OVERDUE_MS && !self.is_out_of_reach(feed, other);
         match self.all[&other].prints.look_for((parcel.sent, &parcel.prints), lag, are_kin) {
             _ if self.belie_declaration(feed, other) => Decision::Doubtful,
             _ if !is_sure => Decision::Wait,
             Has::All => Decision::Copy,
-            Has::NotAll if is_in_reach => Decision::Wait,
+            Has::NotAll if is_in_reach && !is_lost => Decision::Wait,
             _ if self.has_more_than(feed, other) => Decision::Doubtful,
             _ => Decision::Copy,
         }
@@ -492,7 +497,7 @@ impl Receivers {
                 surplus.forget(&ours.prints);
             } else {
                 let is_excused = |sent: Stretch| {
-                    theirs.has_lost_since(sent.from.plus_ms(-OVERDUE_MS))
+                    theirs.has_lost_near(sent)
                         || sent.from.plus_ms(-OVERDUE_MS) < theirs.rank.0
                         || self.is_out_of_reach(feed, other)
                 };
@@ -576,9 +581,7 @@ impl Receivers {
             self.by_votes(*one, *other) == Likeness::Copies
                 || self.votes(*one, *other).overlap_with(self.votes(*other, *one))
         };
-        let is_losing = |feed| {
-            self.all.get(&feed).is_some_and(|it| it.has_lost_since(it.clued_through.plus_ms(-LOSING_MS)))
-        };
+        let is_losing = |feed| self.all.get(&feed).is_some_and(|it| !it.losses.is_empty());
         let lapsed: BTreeSet<_> = self.links.lapsed(is_losing).filter(|pair| !is_upheld(pair)).collect();
         self.links.retain(
             |one, other| {
@@ -600,6 +603,7 @@ impl Receivers {
                 let lag = lags.into_values().max().unwrap_or(0);
                 receiver.prints.tidy(lag, now);
                 receiver.runs.tidy(lag);
+                receiver.losses.remove(i64::MIN..receiver.clued_through.plus_ms(-LOSING_MS - lag).0);
             });
         }
     }
