@@ -27,6 +27,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A step back that shortens a one-second flow still blocks](step-back-shortens-a-one-second-flow.md)
 - [IPFIX uptimes with no boot time, or an outdated one, were misplaced](uptimes-without-a-boot-time.md)
 - [Flows in whole seconds were squeezed](whole-second-flows-squeezed.md)
+- [Flows that ended over ten minutes ago counted in the present](old-flows-counted-now.md)
+- [A window gave a precision of 0 while its traffic was a second off](precision-left-out-the-clock.md)
 
 ## sFlow turns and stalls
 
@@ -79,6 +81,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Two counters from one socket passed for one stream](two-counters-in-one-socket.md)
 - [A sparser NetFlow v5 rate got cached flows blocked](v5-rate-change-and-cached-flows.md)
 - [A NetFlow v5 router with several sampling rates hid floods for good](v5-samplers-taken-for-changes.md)
+- [A returning collector blocked by its old sampling rate](returning-collectors-old-rate.md)
+- [An expanded sFlow sample that left the device counted](expanded-sample-leaving-the-device.md)
 
 ## Copies of one router's export
 
@@ -93,6 +97,11 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A second export on a quicker path was added to the first](quicker-second-copy.md)
 - [A restarted replica forgot which exports were copies](restarted-replica-forgot-copies.md)
 - [Two copies at one collector counted twice](two-copies-at-one-collector.md)
+- [A flood that only one of two exports had was missed](flood-in-the-fuller-copy.md)
+- [When copies began to differ, their past counted twice](parted-copies-doubled-their-past.md)
+- [An sFlow copy with another agent address counted twice](copy-with-another-agent-address.md)
+- [Copies that left at different moments counted twice](copies-sent-at-other-moments.md)
+- [Two routers that had shared a series stayed copies](two-routers-stayed-copies.md)
 
 ## A rule's width and protocols
 
@@ -387,6 +396,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A window that was taken back could be copied again from a sibling](window-taken-back-is-copied-again.md)
 - [An orderly restart of every node lost up to two minutes](restart-of-every-node-lost-minutes.md)
 - [Clocks that ran ahead for seconds emptied minutes](short-clock-step-emptied-minutes.md)
+- [A restarted collector forgot a silent line card](restart-forgot-a-silent-card.md)
+- [A router that had left a dead collector was awaited there](moved-router-awaited-after-a-restart.md)
 
 ## Damaged and full disks
 
