@@ -56,6 +56,13 @@ impl Order {
             }
     }
 
+    /// The same whatever the row's action becomes.
+    pub(crate) fn always_holds(&self, other: &Self) -> bool {
+        [Action::Drop, Action::RateLimit { bps: u64::MAX }]
+            .into_iter()
+            .all(|by_row| self.holds(other, by_row))
+    }
+
     /// Some orders as edges take them. An edge that has no blackhole routes drops everything in their place.
     pub fn at_edges(orders: &[Self]) -> Option<Manual> {
         let matches = orders.iter().flat_map(|&Order { measure, since, .. }| {

@@ -45,10 +45,10 @@ impl Ledger {
             let since =
                 before.iter().find(|old| old.measure == measure).map_or(self.version + 1, |it| it.since);
             let new = Order { measure, by: block.by.clone(), since, until };
-            if orders.iter().all(|old| !old.holds(&new, by_row) || new.holds(old, by_row)) {
-                orders.retain(|old| !new.holds(old, by_row));
+            is_in_vain &= orders.iter().any(|old| old.holds(&new, by_row) && !new.holds(old, by_row));
+            if orders.iter().all(|old| !old.always_holds(&new) || new.always_holds(old)) {
+                orders.retain(|old| !new.always_holds(old));
                 orders.push(new);
-                is_in_vain = false;
             }
         }
         let outweighed =

@@ -241,3 +241,13 @@ fn a_request_is_refused_whole_if_a_stricter_order_would_void_one_of_its_matches(
     assert_eq!(rig.apply(both(Some(8000))), Err(refusal));
     assert_eq!(rig.apply(both(None)).unwrap().unwrap().orders.len(), 2);
 }
+
+#[test]
+fn an_order_that_follows_the_row_does_not_take_the_place_of_a_drop() {
+    let mut rig = Rig::new();
+    rig.apply(Command::Block(order("udp src-port 37810", None))).unwrap();
+    rig.apply(Command::Block(Block::new(net(VICTIM), Class::Udp.into(), None, "ana"))).unwrap();
+    let action = Action::RateLimit { bps: 8000 };
+    rig.replan(|plan| plan.customers = vec![Row { action, ..row("acme", "10.0.0.0/16") }].into());
+    assert_eq!(rig.matches(VICTIM), ["udp src-port 37810", "udp over 8000"]);
+}
