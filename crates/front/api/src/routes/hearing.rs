@@ -22,7 +22,8 @@ impl Hearing {
         let routers: BTreeMap<_, _> =
             routers.flat_map(|it| it.addresses().map(move |address| (address, it))).collect();
         let (mut hearing, split) = (Self::default(), split_exporters(api));
-        for Exporter { collector, health, .. } in exporters.iter().filter(|one| one.is_live()) {
+        let counted = exporters.iter().filter(|one| one.is_live() && !one.health.sampling_rates.is_empty());
+        for Exporter { collector, health, .. } in counted {
             let mut add = |address| _ = hearing.0.entry(address).or_default().insert(collector.clone());
             match routers.get(&health.address).and_then(|router| Some((router, router.exports?))) {
                 Some((router, ExportKind::Copies)) => router.addresses().for_each(add),
