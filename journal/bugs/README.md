@@ -582,6 +582,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A block undid a withdrawal, or lost an order](block-undid-a-withdrawal.md)
 - [A drain hid half of a router's traffic](drain-hid-half-a-router.md)
 - [`suggest` learned from floods that had no record](suggest-learned-unrecorded-floods.md)
+- [A later order erased a drop](later-order-erased-a-drop.md)
+- [A drain trusted a collector that could not read the router](drain-trusted-a-collector-that-could-not-read.md)
 
 ## Others
 
