@@ -114,10 +114,11 @@ impl Detector {
         let passing = self.tree.fine.get(&target).filter(|_| !ruled_out.unless_passing.is_empty());
         let since = passing.map_or(track.filled_at, |(_, changed_at)| track.filled_at.max(*changed_at));
         let left_until = self.left_until(row);
+        let forgotten = self.tree.nodes.get(&target).and_then(|node| node.log.forgot_before);
         History {
             arrived_from,
             passed_from,
-            floor: floor.max(moved.unwrap_or(Slice::MIN)),
+            floor: floor.max(moved.max(forgotten).unwrap_or(Slice::MIN)),
             resumed: self
                 .collectors
                 .each()
