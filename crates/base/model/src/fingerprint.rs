@@ -152,11 +152,18 @@ pub(crate) fn selectors(
     fingerprint.into_iter().flat_map(|it| &it.selectors).copied().chain(coarse)
 }
 
-/// The coarse form, with whole protocols in place of signatures that are too many.
+/// The coarse form. Where its signatures are too many, those with the nearest ports share a range.
 fn fewest(classes: ClassSet) -> Vec<Selector> {
-    Some(Vec::from_iter(Selector::for_classes(classes)))
-        .filter(|coarse| coarse.len() <= Fingerprint::MOST_SELECTORS)
-        .unwrap_or_else(|| classes.protocols().map(Selector::whole).collect())
+    let mut all = Vec::from_iter(Selector::for_classes(classes));
+    while all.len() > Fingerprint::MOST_SELECTORS {
+        all.sort_unstable();
+        let pairs = (1..all.len()).filter_map(|at| Some((at, all[at - 1].src_port?, all[at].src_port?)));
+        let (at, low, high) =
+            pairs.min_by_key(|(_, low, high)| high.0 - low.1).expect("at most six have no port");
+        all.remove(at);
+        all[at - 1].src_port = Some((low.0, high.1));
+    }
+    all
 }
 
 #[cfg(test)]

@@ -90,7 +90,7 @@ impl Selector {
     }
 
     #[inline]
-    fn needs_header(&self) -> bool {
+    pub(crate) fn needs_header(&self) -> bool {
         self.src_port.is_some() || self.dst_port.is_some() || self.tcp_flags.is_some()
     }
 

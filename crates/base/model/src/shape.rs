@@ -31,7 +31,7 @@ pub struct Headers {
     pub dst_port: Option<u16>,
     /// It includes the IP header.
     pub length: Option<u16>,
-    /// The length is from the counters of a router that may count link headers too.
+    /// The length is from the counters of a router that may count link headers or padding too.
     pub may_count_link: bool,
     /// Nor has that router shown that they are no longer than Ethernet's.
     pub may_count_more: bool,
@@ -60,9 +60,10 @@ pub enum Blend {
     /// It has one packet.
     #[default]
     Single,
-    /// They are the mean and the union of several packets', which may all be alike.
+    /// They are the mean and the union of several packets'. Those were sampled, and their mean is a whole number, which samples
+    /// of unlike lengths do not keep giving. So each is taken to have that length.
     Even,
-    /// The same, and the mean is no whole number.
+    /// Any other mean and union. Whole flows that are alike always share their mean, so it says nothing of a packet's length.
     Uneven,
 }
 
@@ -82,7 +83,13 @@ pub const LINK_BYTES: u16 = 26;
 /// The same under a deep stack of labels, or in a tunnel.
 const MOST_LINK_BYTES: u16 = 128;
 /// Ethernet pads shorter packets to this.
-const PADDED: u16 = 46;
+pub const PADDED: u16 = 46;
+/// The Internet carries no longer packet. One that is reported so may have been put together from fragments or segments.
+pub const LONGEST_PACKET: u16 = 1500;
+/// No path cuts a datagram into smaller first fragments, so its fragments are on average at least half as long.
+pub const LEAST_MTU: u16 = 1280;
+/// The flags that a match can ask about.
+const MATCHED_FLAGS: u8 = 0x3f;
 
 impl From<Headers> for Shape {
     #[inline(always)]
@@ -181,22 +188,71 @@ impl Headers {
             && selector.src.is_none_or(|range| self.src.is_some_and(|src| range.contains(&src)))
     }
 
-    /// The least that the length can be on the wire.
+    /// The least that a packet's length can be at an edge, if the record gives a packet's length. That is the most.
     #[inline]
     pub fn least_length(&self) -> Option<u16> {
         let link = if self.may_count_more { MOST_LINK_BYTES } else { LINK_BYTES };
-        self.length.map(|length| match self.may_count_link {
-            true if length <= PADDED + link => 0,
-            true => length - link,
-            false => length,
-        })
+        let least = match self.length.filter(|_| self.blend != Blend::Uneven)? {
+            length if !self.may_count_link => length,
+            length if length <= PADDED + link => 0,
+            length => length - link,
+        };
+        Some(if least > LONGEST_PACKET { 0 } else { least })
     }
 
-    /// Whether a selector hits them as they are reported, and does so too if the router has counted link headers.
+    /// The same, with no mean taken for a packet's length.
+    #[inline]
+    pub fn without_mean(self) -> Self {
+        Self { blend: if self.blend == Blend::Single { Blend::Single } else { Blend::Uneven }, ..self }
+    }
+
+    /// The flags that every packet has. One that a union has is in all only if it is the only one.
+    #[inline]
+    pub fn common_flags(&self) -> u8 {
+        let flags = self.tcp_flags.unwrap_or(0) & MATCHED_FLAGS;
+        if self.blend == Blend::Single || flags.is_power_of_two() { flags } else { 0 }
+    }
+
+    /// Whether the record is large enough to stand for a fragmented datagram, whose later fragments a flow cache may report under
+    /// its ports.
+    #[inline]
+    pub fn may_hide_fragments(&self) -> bool {
+        let least = if self.blend == Blend::Single { LEAST_MTU } else { LEAST_MTU / 2 };
+        self.fragment == Fragment::Unknown && self.length.is_none_or(|length| length >= least)
+    }
+
+    /// Whether a selector hits them as they are reported, and with any other length and flags that the record allows.
     #[inline]
     pub fn seem_stopped_by(&self, selector: &Selector) -> bool {
         self.seem_hit_by(selector)
             && selector.length.is_none_or(|(first, _)| self.least_length() >= Some(first))
+            && selector.tcp_flags.is_none_or(|it| it.set & !self.common_flags() == 0)
+    }
+
+    /// What must be matched beside a selector that seems to stop them, for what flow records cannot tell apart: UDP from port zero
+    /// that passes for fragments, and later fragments under their datagram's ports.
+    #[inline]
+    pub fn companion(&self, selector: &Selector) -> Option<Selector> {
+        if selector.fragment && self.fragment == Fragment::Likely {
+            return Some(Selector { fragment: false, src_port: Some((0, 0)), ..*selector });
+        }
+        (selector.needs_header() && self.may_hide_fragments()).then(|| Selector {
+            src: selector.src,
+            fragment: true,
+            ..Selector::whole(selector.protocol)
+        })
+    }
+
+    /// Whether some selectors hit every packet that the record may stand for at an edge. Only such traffic counts as stopped.
+    #[inline]
+    pub fn are_stopped_by(&self, selectors: &[Selector]) -> bool {
+        let is_stopped = |form: Self| selectors.iter().any(|it| form.seem_stopped_by(it));
+        let from_port_zero = Self { src_port: Some(0), dst_port: Some(0), fragment: Fragment::No, ..*self };
+        let later =
+            Self { src_port: None, dst_port: None, tcp_flags: None, fragment: Fragment::Yes, ..*self };
+        is_stopped(*self)
+            && (self.fragment != Fragment::Likely || is_stopped(from_port_zero))
+            && (!self.may_hide_fragments() || is_stopped(later))
     }
 
     /// Whether a selector surely hits every one of the packets, or surely none. `None` if the record leaves that open.
@@ -304,6 +360,30 @@ mod tests {
         for vague in [Headers { blend: Blend::Even, ..syn() }, Headers { length: None, ..syn() }] {
             assert_eq!([short, elsewhere].map(|it| vague.are_hit_by(&it)), [None, Some(false)]);
             assert_eq!(vague.seem_hit_by(&short), vague.length.is_some());
+        }
+    }
+
+    #[test]
+    fn a_record_is_stopped_only_if_every_packet_that_it_may_stand_for_is_hit() {
+        let udp = Headers { protocol: Some(Protocol::Udp), src_port: Some(19), tcp_flags: None, ..syn() };
+        let large = |length| Headers { length: Some(length), fragment: Fragment::Unknown, ..udp };
+        let portless = Headers { src_port: None, dst_port: None, fragment: Fragment::Likely, ..udp };
+        for (headers, too_narrow, enough) in [
+            (Headers { blend: Blend::Uneven, ..syn() }, "tcp length 0-1500", "tcp flags syn,!ack"),
+            (
+                Headers { blend: Blend::Even, tcp_flags: Some(0x06), ..syn() },
+                "tcp flags syn",
+                "tcp flags !ack",
+            ),
+            (large(4020), "udp length 3892-4020", "udp length 0-4020"),
+            (large(1500), "udp src-port 19", "udp src-port 19; udp fragment"),
+            (large(900), "udp src-port 53; udp fragment", "udp src-port 19"),
+            (portless, "udp fragment", "udp fragment; udp src-port 0"),
+        ] {
+            let stops = |text: &str| {
+                headers.are_stopped_by(&Vec::from_iter(text.split("; ").map(|it| it.parse().unwrap())))
+            };
+            assert_eq!([too_narrow, enough].map(stops), [false, true], "{enough}");
         }
     }
 

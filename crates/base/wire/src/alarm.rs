@@ -330,9 +330,9 @@ pub struct Tag(pub u8);
 
 impl Tag {
     const DOUBTED: u8 = 1 << 4;
-    /// It may hold other packets: later fragments if its class is known by a port, and otherwise any.
+    /// It may hold other packets: later fragments if its class is known by a port, other TCP if it is of SYNs, and otherwise any.
     const VAGUE: u8 = 1 << 5;
-    /// A rule around its host has finer matches in its class, and no match of any rule there hits any of it.
+    /// A rule around its host has finer matches in its class, and no rule there surely stops all of it.
     const PASSES: u8 = 1 << 6;
     /// The narrowest such rule hits all of it.
     const HIT: u8 = 1 << 7;
@@ -390,6 +390,7 @@ impl Tag {
         match self.class() {
             class if self.0 & Self::VAGUE == 0 => class.into(),
             class if class.source_port().is_some() => ClassSet::from(class) | Class::Fragment.into(),
+            Class::Syn => ClassSet::from(Class::Syn) | Class::Tcp.into(),
             _ => ClassSet::ALL,
         }
     }

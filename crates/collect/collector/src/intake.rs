@@ -85,7 +85,7 @@ impl Sink {
                 Sample {
                     dst: record.dst,
                     class,
-                    shape: shape_of(record, class, self.lengths.link(record)),
+                    shape: shape_of(record, class, self.lengths.link(record), flows.rate),
                     treatment: if self.trusted.contains(record.src) { Treatment::Trusted } else { untrusted },
                     protocol_unknown: record.protocol_unknown,
                     is_rest: flows.is_rest,

@@ -3,11 +3,10 @@
 use std::hint::select_unpredictable;
 
 use floodwall_flow::{Given, Record, StreamId};
-use floodwall_model::{Blend, Class, Fragment, Headers, LINK_BYTES, Shape};
+use floodwall_model::{
+    Blend, Class, Fragment, Headers, LEAST_MTU, LINK_BYTES, LONGEST_PACKET, PADDED, Shape,
+};
 use foldhash::HashMap;
-
-/// A datagram's fragments are on average at least half of its path's largest packet, which is 1,280 bytes or more.
-const FRAGMENTED_LENGTH: u16 = 640;
 
 /// Past so many streams or interfaces, all are learned again.
 const MOST: usize = 1 << 17;
@@ -81,8 +80,9 @@ fn room_for_link(record: &Record) -> Link {
     }
 }
 
+/// `rate` is the sampling rate by which the record is counted.
 #[inline(always)]
-pub(crate) fn shape_of(record: &Record, class: Class, link: Link) -> Shape {
+pub(crate) fn shape_of(record: &Record, class: Class, link: Link, rate: u32) -> Shape {
     let Record { protocol, src_port, dst_port, tcp_flags, packets, bytes, given, later_fragment, .. } =
         *record;
     // Routers leave zeros in the fields that their hardware does not fill.
@@ -94,11 +94,12 @@ pub(crate) fn shape_of(record: &Record, class: Class, link: Link) -> Shape {
 
     let mean = (bytes as i64 as f32 / packets as i64 as f32 + 0.5) as u16;
     let length = select_unpredictable(given.has(Given::IP_BYTES), mean, record.ip_length);
-    let is_even = u64::from(mean).wrapping_mul(packets) == bytes;
+    let is_even = (u64::from(mean).wrapping_mul(packets) == bytes) & (rate > 1) & !record.is_sampled_whole;
     let blend = select_unpredictable(is_even, Blend::Even, Blend::Uneven);
 
     let is_stated = given.has(Given::FRAGMENT);
-    let is_whole = is_stated | (has_ports & ((protocol != 17) | (mean < FRAGMENTED_LENGTH)));
+    let is_whole =
+        (is_stated & (length <= LONGEST_PACKET + LINK_BYTES)) | (has_ports & (mean < LEAST_MTU / 2));
     let fragment = select_unpredictable(
         later_fragment,
         select_unpredictable(is_stated, Fragment::Yes, Fragment::Likely),
@@ -110,7 +111,7 @@ pub(crate) fn shape_of(record: &Record, class: Class, link: Link) -> Shape {
         src_port: (has_ports & given.has(Given::SRC_PORT)).then_some(src_port),
         dst_port: (has_ports & given.has(Given::DST_PORT)).then_some(dst_port),
         length: (length != 0).then_some(length),
-        may_count_link: (link != Link::None) & given.has(Given::IP_BYTES),
+        may_count_link: ((link != Link::None) | (mean <= PADDED)) & given.has(Given::IP_BYTES),
         may_count_more: (link == Link::Any) & given.has(Given::IP_BYTES),
         tcp_flags: has_flags.then_some(tcp_flags),
         fragment,
@@ -139,6 +140,7 @@ mod tests {
             &record,
             Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment),
             lengths.link(&record),
+            record.sampling_rate.map_or(1000, u32::from),
         )
         .headers()
     }
@@ -186,7 +188,18 @@ mod tests {
     fn a_counted_length_may_hold_a_link_header_unless_the_stream_has_shown_one_that_no_frame_has() {
         let least = |protocol, bytes| ipfix(&[(4, protocol), (7, 9), (2, 1), (1, bytes)]).least_length();
         assert_eq!([52, 54, 142].map(|bytes| least(6, bytes)), [Some(52), Some(0), Some(0)]);
-        assert_eq!([1, 41, 52].map(|bytes| least(17, bytes)), [Some(0), Some(41), Some(0)]);
+        assert_eq!([1, 41, 52].map(|bytes| least(17, bytes)), [Some(0); 3]);
+    }
+
+    #[test]
+    fn a_counted_length_may_be_padded_even_where_no_link_header_is_counted() {
+        assert_eq!(ipfix(&[(4, 6), (7, 9), (2, 1), (1, 46)]).least_length(), Some(0));
+    }
+
+    #[test]
+    fn the_mean_of_an_unsampled_flow_is_no_packets_length() {
+        let least = |rate| ipfix(&[(4, 6), (7, 9), (2, 4), (1, 4 * 52), (34, rate)]).least_length();
+        assert_eq!([1, 1000].map(least), [None, Some(52)]);
     }
 
     #[test]

@@ -42,23 +42,12 @@ impl Ruling {
         tag.needs().without(self.whole).is_empty()
     }
 
-    /// Whether it surely hits every one of some packets, or surely none.
+    /// Whether it surely hits every one of some packets. A mean length is believed only for the matches of a search, which has
+    /// checked it against other records.
     #[inline]
-    pub(crate) fn hits(&self, headers: &Headers) -> Option<bool> {
-        let mut verdict = Some(false);
-        for selector in &self.selectors {
-            match headers.are_hit_by(selector) {
-                Some(true) => return Some(true),
-                Some(false) => {}
-                None => verdict = None,
-            }
-        }
-        verdict
-    }
-
-    #[inline]
-    pub(crate) fn seems_to_hit(&self, headers: &Headers) -> bool {
-        self.selectors.iter().any(|selector| headers.seem_stopped_by(selector))
+    pub(crate) fn stops(&self, headers: &Headers) -> bool {
+        self.fingerprint.as_ref().is_some_and(|it| headers.are_stopped_by(&it.selectors))
+            || headers.without_mean().are_stopped_by(&self.selectors)
     }
 
     /// The selectors that operators have asked for.

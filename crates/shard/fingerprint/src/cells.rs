@@ -109,6 +109,7 @@ pub(crate) struct Cells {
     headers: Vec<Headers>,
     /// By [`Field`].
     values: [Vec<u64>; Field::ALL.len()],
+    is_reported: bool,
     pub(crate) all: Bits,
     pub(crate) loads: Weights,
 }
@@ -124,17 +125,19 @@ impl Cells {
             loads: Weights::new(portions.iter().map(load)),
             headers,
             values,
+            is_reported: false,
         }
     }
 
     pub(crate) fn hit_by(&self, selector: &Selector) -> Bits {
-        Bits::of(&self.headers, |it| it.seem_stopped_by(selector))
+        Bits::of(&self.headers, |it| {
+            if self.is_reported { it.seem_hit_by(selector) } else { it.seem_stopped_by(selector) }
+        })
     }
 
-    /// The same with every length taken as it is reported, which is the best guess at what a match costs.
-    pub(crate) fn into_reported(mut self) -> Self {
-        self.headers.iter_mut().for_each(|it| it.may_count_link = false);
-        self
+    /// The same with every length and all flags taken as they are reported, which is the best guess at what a match costs.
+    pub(crate) fn into_reported(self) -> Self {
+        Self { is_reported: true, ..self }
     }
 
     /// The least that a reported length can be on the wire.

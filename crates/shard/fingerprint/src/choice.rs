@@ -1,8 +1,6 @@
 //! Makes a whole answer of the searches under each limit: one that has a match for every class of the flood, and fits a rule.
 
-use floodwall_model::{
-    Blend, Class, ClassLimit, ClassSet, Fingerprint, Fragment, Headers, Portion, Protocol, Selector,
-};
+use floodwall_model::{Class, ClassLimit, ClassSet, Fingerprint, Headers, Portion, Protocol, Selector};
 use itertools::Itertools;
 
 use crate::cells::MOST_CELLS;
@@ -18,8 +16,6 @@ const CROWDED: usize = 5;
 const FEWEST_USUAL: usize = 10;
 /// The lengths of common SYNs in IPv4.
 const OPENING_LENGTHS: [u16; 3] = [52, 60, 64];
-/// No path cuts a datagram into smaller first fragments.
-const LEAST_MTU: u16 = 1280;
 
 /// What a rule may match, and what it must leave its target under.
 #[derive(Clone, Copy)]
@@ -95,9 +91,13 @@ pub fn is_held(selector: Selector, by: &[Selector]) -> bool {
     by.iter().any(|it| it.holds(selector))
 }
 
+/// Whether a selector is there for some traffic, though it may need a companion to stop all of it.
+pub(crate) fn is_for(portion: &Portion, selector: &Selector) -> bool {
+    portion.shape.headers().seem_stopped_by(selector)
+}
+
 pub(crate) fn is_hit(portion: &Portion, selectors: &[Selector]) -> bool {
-    let headers = portion.shape.headers();
-    selectors.iter().any(|selector| headers.seem_stopped_by(selector))
+    portion.shape.headers().are_stopped_by(selectors)
 }
 
 /// One target's traffic, ready to be searched.
@@ -146,7 +146,7 @@ impl<'a> Choice<'a> {
 
     /// The parts of a rule's selectors of which too few samples show why they are there. No replacement may drop them.
     fn unexplained(&self, selectors: &[Selector]) -> Vec<Selector> {
-        let samples = |selector: &Selector| self.now.iter().filter(|it| is_hit(it, &[*selector])).count();
+        let samples = |selector: &Selector| self.now.iter().filter(|it| is_for(it, selector)).count();
         let unseen = selectors.iter().filter(|it| samples(it) < SUPPORT as usize);
         let foreign = self.scope.foreign.iter().filter(|it| is_held(**it, selectors));
         let mut kept = Vec::new();
@@ -171,13 +171,16 @@ impl<'a> Choice<'a> {
         (1..SUPPORT as usize).contains(&now.2) && now.1 - usual.1 > 0.5 * (now.0 - usual.0)
     }
 
+    /// Whether only the coarse rule will do. A flood whose protocol the routers do not give may be in any of the classes.
+    fn is_shapeless(&self) -> bool {
+        let untold = self.now.iter().filter(|it| it.shape.headers().protocol.is_none());
+        Measure::highest(Measure::all(self.scope.limits), untold).is_some_and(|(_, load)| load > 0.1)
+            || self.is_few_flows()
+    }
+
     /// Matches that leave less than every limit. They add to `kept`, unless others do as well for less harm.
     pub(crate) fn stop(&mut self, kept: &[Selector], need: Need) -> Vec<Selector> {
-        // A flood whose protocol the routers do not give may be in any of the classes.
-        let untold = self.now.iter().filter(|it| it.shape.headers().protocol.is_none());
-        if Measure::highest(Measure::all(self.scope.limits), untold).is_some_and(|(_, load)| load > 0.1)
-            || self.is_few_flows()
-        {
+        if self.is_shapeless() {
             return self.bases.clone();
         }
         // The matches that complete an answer may need room too.
@@ -242,7 +245,7 @@ impl<'a> Choice<'a> {
         let coarse = |matches: &[Selector]| matches.iter().filter(|it| self.bases.contains(it)).count();
         let mut search = self.search(self.tightest(&[], &[])?.0);
         let (harm, was_coarse, unexplained) = (search.harm(old), coarse(old), self.unexplained(old));
-        if (harm < 0.005 && old.len() <= 2 && was_coarse == coarse(&unexplained)) || self.is_few_flows() {
+        if (harm < 0.005 && old.len() <= 2 && was_coarse == coarse(&unexplained)) || self.is_shapeless() {
             self.work += search.work;
             return None;
         }
@@ -274,7 +277,7 @@ impl<'a> Choice<'a> {
 
     /// `None` if the base has the usual traffic, and no more.
     fn match_for(&mut self, base: Selector) -> Option<Selector> {
-        let inside = |all: &[Portion]| all.iter().copied().filter(|it| is_hit(it, &[base])).collect_vec();
+        let inside = |all: &[Portion]| all.iter().copied().filter(|it| is_for(it, &base)).collect_vec();
         let (now, usual) =
             (inside(&self.now), self.usual.as_ref().map(|(all, packets)| (inside(all), *packets)));
         let Some((measure, load)) = Measure::highest(Measure::all(self.scope.limits), now.iter()) else {
@@ -290,34 +293,12 @@ impl<'a> Choice<'a> {
         found.or(Some(base))
     }
 
-    /// Adds the matches for what flow records cannot tell apart, unless samples of the packets themselves have: UDP from port
-    /// zero that passes for fragments, and later fragments that are reported under their datagram's ports.
+    /// Adds the matches without which these do not surely stop the traffic that they are for.
     fn with_companions(&self, mut matches: Vec<Selector>) -> Vec<Selector> {
-        let (udp, all) =
-            (Selector::whole(Protocol::Udp), self.now.iter().map(|it| it.shape.headers()).collect_vec());
-        let mut companions = Vec::new();
-        for selector in matches.iter().filter(|it| it.protocol == Protocol::Udp) {
-            let count = |is_so: fn(&Headers) -> bool| {
-                all.iter().filter(|it| it.seem_hit_by(selector) && is_so(it)).count() as u32
-            };
-            if selector.fragment
-                && count(|it| it.fragment == Fragment::Likely) > 0
-                && count(|it| it.fragment == Fragment::Yes) == 0
-            {
-                companions.push(Selector { fragment: false, src_port: Some((0, 0)), ..*selector });
-            }
-            // Half of a datagram's fragments or more are as large as its path allows.
-            let may_hide = count(|it| {
-                it.fragment == Fragment::Unknown
-                    && (it.blend == Blend::Uneven || it.length.is_none_or(|it| it >= LEAST_MTU))
-            });
-            if selector.src_port.or(selector.dst_port).is_some()
-                && may_hide >= SUPPORT.max(count(|it| it.fragment == Fragment::Unknown) / 3)
-                && count(|it| it.fragment == Fragment::No && it.length >= Some(LEAST_MTU / 2)) < SUPPORT
-            {
-                companions.push(Selector { src: selector.src, fragment: true, ..udp });
-            }
-        }
+        let open = self.now.iter().filter(|it| !is_hit(it, &matches)).cartesian_product(&matches);
+        let open = open.filter(|(it, selector)| is_for(it, selector));
+        let companions =
+            open.filter_map(|(it, selector)| it.shape.headers().companion(selector)).collect_vec();
         for companion in companions.into_iter().filter(|it| self.bases.iter().any(|base| base.holds(*it))) {
             if !matches.iter().any(|it| it.holds(companion)) {
                 matches.retain(|it| !companion.holds(*it));

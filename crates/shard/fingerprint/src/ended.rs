@@ -7,7 +7,7 @@ use floodwall_model::{Portion, Selector};
 use itertools::Itertools;
 
 use crate::Timed;
-use crate::choice::{Scope, is_hit};
+use crate::choice::{Scope, is_for, is_hit};
 use crate::measure::Measure;
 
 /// The log-likelihood ratio at which traffic has fallen.
@@ -54,7 +54,7 @@ impl Course<'_> {
 
     /// If the traffic that only this selector hits has ended, the most that a second may hold of it.
     fn pulse(&self, scope: Scope<'_>, selector: Selector, others: &[Selector]) -> Option<Vec<Portion>> {
-        let is_own = |it: &Portion| is_hit(it, &[selector]) && !is_hit(it, others);
+        let is_own = |it: &Portion| is_for(it, &selector) && !is_hit(it, others);
         let own =
             self.traffic.iter().filter(|it| it.ago[1] < self.began && is_own(&it.portion)).collect_vec();
         let (measure, volume) =

@@ -7,13 +7,12 @@ use floodwall_model::{ClassSet, Portion, Selector, Time, chance};
 use itertools::Itertools;
 
 use crate::cells::MOST_CELLS;
-use crate::choice::{Answer, Choice, Scope, is_hit};
+use crate::choice::{Answer, Choice, Scope, is_for, is_hit};
 use crate::ended::Course;
 use crate::leak::{self, Allowance};
-use crate::means::{Doubtful, resolve};
 use crate::measure::Measure;
 use crate::search::{Need, UNKNOWN_USUAL};
-use crate::{Peaks, SUPPORT, Timed, Timeline, late, thin, vectors};
+use crate::{Peaks, SUPPORT, Timed, Timeline, late, means, thin, vectors};
 
 /// For this long after a proof or an urgent leak, lesser leaks are mended too. Later ones may be the service changing.
 const OPEN_MS: i64 = 10_000;
@@ -46,6 +45,8 @@ const FEWEST_ALIKE: usize = 24;
 const FAR_MORE: f64 = 0.1;
 /// For this long after the first choice, the specimens can show that a selector was chosen for a pulse.
 const YOUNG_MS: i64 = 2500;
+/// A flood's first rate is compared with that of so many seconds before it.
+const JUST_BEFORE: f32 = 3.0;
 
 pub struct Follower {
     /// From before the flood, and never renewed, so that the flood cannot become usual. In amounts a second.
@@ -55,6 +56,8 @@ pub struct Follower {
     seen: Vec<Portion>,
     /// What the rule hits was still in the export at the end of that time.
     is_in_sight: bool,
+    /// The flood's classes doubled as it began. Otherwise it may have been growing all through the usual traffic.
+    has_onset: bool,
     /// When the flood began, and the rule's first selectors with their time.
     began: Option<Time>,
     first: Option<(Box<[Selector]>, Time)>,
@@ -84,6 +87,7 @@ impl Follower {
             peaks,
             seen: Vec::new(),
             is_in_sight: false,
+            has_onset: true,
             began: None,
             first: None,
             proved_at: now,
@@ -118,7 +122,7 @@ impl Follower {
         self.usual = usual.filter(|usual| Measure::all(scope.limits).all(|measure| measure.sum(usual) < 1.0));
         if let Some(usual) = &mut self.usual {
             thin(usual, MOST_CELLS, |it| it);
-            resolve(usual, |it| it, Doubtful::Kept);
+            means::guess(usual);
             usual.shrink_to_fit();
         }
     }
@@ -148,11 +152,20 @@ impl Follower {
         has_time: bool,
         now: Time,
     ) -> Answer {
-        resolve(&mut traffic, |it| it, Doubtful::Unknown);
+        means::doubt(&mut traffic, |it| it);
         let was_known =
             !kept.is_empty() && scope.coarse().iter().all(|base| kept.iter().any(|it| base.holds(*it)));
         self.proved_at = now;
-        self.began.get_or_insert(now.plus_ms(-(timeline.ago[0] * 1000.0) as i64));
+        if self.began.is_none() {
+            let packets = |it: Portion| it.amounts[0] * f32::from(scope.holds(&it));
+            let before = timeline
+                .traffic
+                .iter()
+                .filter_map(|it| it.rate_in([timeline.ago[0] + JUST_BEFORE, timeline.ago[0]]));
+            self.has_onset =
+                traffic.iter().copied().map(packets).sum::<f32>() >= 2.0 * before.map(packets).sum::<f32>();
+            self.began = Some(now.plus_ms(-(timeline.ago[0] * 1000.0) as i64));
+        }
         let among = if has_time { ClassSet::ALL } else { ClassSet::NONE };
         let wider = self.with_vectors(scope, among, (&traffic, timeline), now.plus_ms(-lasted_ms), now);
         self.take_in(wider, kept, &traffic);
@@ -173,6 +186,16 @@ impl Follower {
             self.next_refinement = Some((now.plus_ms(REFINED_MS[1]), REFINED_MS[1]));
         }
         self.allow(scope, selectors, now);
+    }
+
+    /// The rule has kept these selectors, but its limits or the classes that it answers for may be others.
+    pub fn handle_scope(&mut self, scope: Scope<'_>, selectors: &[Selector]) {
+        self.allow(scope, selectors, self.changed_at);
+    }
+
+    /// The samples have failed to show a leak that is proved, so nothing is narrowed on them again.
+    pub fn stay_coarse(&mut self) {
+        self.next_refinement = None;
     }
 
     /// Notes traffic in the rule's classes that its selectors do not surely hit.
@@ -234,7 +257,7 @@ impl Follower {
         has_time: bool,
         now: Time,
     ) -> Option<Answer> {
-        resolve(&mut recent, |it| &mut it.portion, Doubtful::Unknown);
+        means::doubt(&mut recent, |it| &mut it.portion);
         self.work += 4 * recent.len();
         if let Some((among, began, _)) = self.rising.take_if(|(.., at)| *at <= now).filter(|_| has_time) {
             let ago = [(now.ms_since(began) as f32 / 1000.0).min(3.0), 0.0];
@@ -298,11 +321,15 @@ impl Follower {
         Some(answer)
     }
 
-    /// Only a search on enough samples can show that a flood imitates the service.
+    /// Only a search on enough samples can show that a flood imitates the service, and only if the two were ever seen apart.
     fn answer(&self, selectors: Vec<Selector>, scope: Scope<'_>, was_searched: bool) -> Answer {
         let answer = Answer::new(selectors, self.usual.as_deref(), scope);
         Answer {
-            is_separable: answer.is_separable || !was_searched || self.seen.len() < FEWEST_ALIKE,
+            collateral: answer.collateral.filter(|share| self.has_onset || *share == 0),
+            is_separable: answer.is_separable
+                || !self.has_onset
+                || !was_searched
+                || self.seen.len() < FEWEST_ALIKE,
             ..answer
         }
     }
@@ -318,7 +345,7 @@ impl Follower {
 
     /// Whether it has samples of what a selector hits.
     pub fn explains(&self, selector: Selector) -> bool {
-        self.seen.iter().filter(|it| is_hit(it, &[selector])).count() >= SUPPORT as usize
+        self.seen.iter().filter(|it| is_for(it, &selector)).count() >= SUPPORT as usize
     }
 
     /// A scope in which a rule's selectors all stay, if the size of the flood behind them is not known. Samples that show no
@@ -399,7 +426,7 @@ impl Follower {
         let parts = |all: &[Portion]| {
             let mut parts = vec![Vec::new(); selectors.len() + 1];
             for portion in all.iter().filter(|it| scope.holds(it)) {
-                let first = selectors.iter().position(|selector| is_hit(portion, &[*selector]));
+                let first = selectors.iter().position(|selector| is_for(portion, selector));
                 parts[first.unwrap_or(selectors.len())].push(*portion);
             }
             parts

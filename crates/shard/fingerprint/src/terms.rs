@@ -18,6 +18,8 @@ const LENGTHS: [u64; 18] =
 const PORTS: [u64; 7] = [0, 1024, 8192, 16384, 32768, 49152, 65536];
 /// Masks with the values that they must give: SYN alone, SYN with ACK, RST, and ACK with neither.
 const FLAGS: [(u8, u8); 4] = [(0x12, 0x02), (0x12, 0x12), (0x04, 0x04), (0x16, 0x10)];
+/// The same for anything without ACK, which a union of flags can still show.
+const NO_ACK: (u8, u8) = (0x10, 0);
 
 /// The breadth of later fragments, which few services have.
 const FRAGMENTS: f32 = 0.02;
@@ -88,10 +90,14 @@ impl Maker<'_> {
             }
             Field::Flags => {
                 let exact = common(&values, 0, 8).map(|flags| ((0x3f, flags as u8), 0.3));
-                let each = exact.chain(FLAGS.map(|it| (it, 0.4))).map(|((mask, set), breadth)| {
-                    let selector = Selector { tcp_flags: Some(TcpFlags { set, clear: mask & !set }), ..any };
-                    self.term(selector, breadth, field, |flags| flags as u8 & mask == set)
-                });
+                let each = exact.chain(FLAGS.map(|it| (it, 0.4))).chain([(NO_ACK, 0.5)]).map(
+                    |((mask, set), breadth)| {
+                        let selector =
+                            Selector { tcp_flags: Some(TcpFlags { set, clear: mask & !set }), ..any };
+                        let term = self.term(selector, breadth, field, |flags| flags as u8 & mask == set);
+                        Term { now: term.now & self.now.hit_by(&selector), ..term }
+                    },
+                );
                 each.collect()
             }
             Field::Network => self.networks(&values),

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use floodwall_fingerprint::{Answer, Follower, Scope, Timeline, is_held};
 use floodwall_model::chance::INNOCENT_LOAD;
 use floodwall_model::{
-    Action, Blend, ClassLimit, ClassSet, Crossing, Filter, Fingerprint, Portion, Selector, Time, Volume,
+    Action, ClassLimit, ClassSet, Crossing, Filter, Fingerprint, Portion, Selector, Time, Volume,
 };
 use floodwall_wire::alarm::{Description, SLICE_MS};
 use ipnet::IpNet;
@@ -127,12 +127,7 @@ impl Fitting {
             .iter()
             .filter(|it| !it.tag.is_hit() && self.classes.contains(it.tag.class()))
         {
-            let headers = specimen.portion.shape.headers();
-            let is_hit = |selector: &Selector| match headers.are_hit_by(selector) {
-                None => headers.blend != Blend::Uneven && headers.seem_hit_by(selector),
-                Some(is_hit) => is_hit,
-            };
-            if !self.fingerprint.selectors.iter().any(is_hit) {
+            if !specimen.portion.shape.headers().are_stopped_by(&self.fingerprint.selectors) {
                 follower.handle_passed(&specimen.portion, now);
             }
         }
@@ -154,7 +149,7 @@ impl Fitting {
                 next.collateral = next.collateral.and(next.collateral.max(self.fingerprint.collateral));
             }
             if next.selectors.len() > Fingerprint::MOST_SELECTORS {
-                next.selectors = scope.classes.protocols().map(Selector::whole).collect();
+                (next.selectors, next.collateral) = (Fingerprint::coarse(0, scope.classes).selectors, None);
             }
             (self.fingerprint, self.repeat) = (next.into(), Some((now.plus_ms(REPEAT.0), 0)));
         }
@@ -275,14 +270,12 @@ impl Detector {
                 let mut fitting = own.unwrap_or_else(|| {
                     Fitting::new(unchosen(), classes, (present - SECOND..present, now)).into()
                 });
-                if let Some(follower) =
-                    fitting.follower.as_mut().filter(|_| fitting.fingerprint.selectors != theirs.selectors)
-                {
-                    follower.handle_change(
-                        Scope { classes, limits: &limits, foreign: &[] },
-                        &theirs.selectors,
-                        now,
-                    );
+                if let Some(follower) = &mut fitting.follower {
+                    let scope = Scope { classes, limits: &limits, foreign: &[] };
+                    match fitting.fingerprint.selectors == theirs.selectors {
+                        true => follower.handle_scope(scope, &theirs.selectors),
+                        false => follower.handle_change(scope, &theirs.selectors, now),
+                    }
                 }
                 let rival = fitting.follower.as_ref().filter(|_| fitting.repeat.is_some());
                 let new = theirs.selectors.iter().filter(|it| {
@@ -301,6 +294,20 @@ impl Detector {
                 self.reviews.plan_by(target, &mut fitting, now);
             }
             self.described.entry(target).or_default().fitting = Some(fitting);
+        }
+    }
+
+    /// Has every flood followed by the limits of a new plan.
+    pub(super) fn follow_limits(&mut self) {
+        for (target, described) in &mut self.described {
+            if let Some(Fitting { follower: Some(follower), fingerprint, classes, .. }) =
+                described.fitting.as_deref_mut()
+                && let Some(row) = self.plan.customers.row_around(*target)
+            {
+                let limits = &Test::Chosen.limits(row, *target);
+                follower
+                    .handle_scope(Scope { classes: *classes, limits, foreign: &[] }, &fingerprint.selectors);
+            }
         }
     }
 
@@ -379,10 +386,8 @@ impl Detector {
         let is_inside = |it: &Selector| coarse.iter().any(|base| base.holds(*it));
         match known.selectors.iter().copied().filter(is_inside).collect_vec() {
             inside if inside.len() == known.selectors.len() => Some(known.clone()),
-            // Whole protocols have taken the place of too many signatures. A first rule can do without.
-            _ if coarse.len() > Fingerprint::MOST_SELECTORS => {
-                self.tree.fine.contains_key(target).then(|| known.clone())
-            }
+            // Signatures that are too many share ranges of ports.
+            _ if coarse.len() > Fingerprint::MOST_SELECTORS => Some(known.clone()),
             inside => {
                 let selectors = if inside.is_empty() { coarse } else { inside };
                 Some(Fingerprint { selectors, collateral: None, ..**known }.into())
@@ -402,10 +407,10 @@ impl Detector {
         let parts = ruling.selectors.iter().cartesian_product(&coarse).filter_map(|(it, base)| it.and(*base));
         let (selectors, view) =
             (parts.take(Fingerprint::MOST_SELECTORS).collect_vec(), self.own_specimens(*target)?);
-        let left = view.arriving(SECOND).map(|(_, rate)| rate).filter(|it| {
-            limit.classes.contains(it.class)
-                && !selectors.iter().any(|selector| it.shape.headers().seem_stopped_by(selector))
-        });
+        let left = view
+            .arriving(SECOND)
+            .map(|(_, rate)| rate)
+            .filter(|it| limit.classes.contains(it.class) && !it.shape.headers().are_stopped_by(&selectors));
         let left: Volume =
             left.map(|it| Volume { packets: it.amounts[0] as u64, bytes: it.amounts[1] as u64 }).sum();
         (!selectors.is_empty() && limit.limit.load(left) < 1.0).then(|| {
@@ -431,6 +436,7 @@ impl Detector {
         };
         // Exact sums have proved a leak that the specimens do not show.
         let is_unmended = is_leak && fitting.repeat.is_none() && answer.selectors == kept.selectors;
+        fitting.follower.iter_mut().filter(|_| is_unmended).for_each(Follower::stay_coarse);
         fitting.advance(if is_unmended { Answer::coarse(scope) } else { answer }, scope, now);
         self.reviews.plan(target, &mut fitting);
         self.described.entry(target).or_default().fitting = Some(fitting).filter(|_| !classes.is_empty());

@@ -96,6 +96,7 @@ impl Detector {
         }
         self.tree.prefixes().into_iter().for_each(|prefix| self.choose_totals(prefix));
         self.read.clone().into_iter().for_each(|target| self.watch_target(target));
+        self.follow_limits();
         self.follow_customers(&before);
     }
 

@@ -114,13 +114,11 @@ impl Detector {
         let summary = &described.find_map(|it| self.described.get(&it).filter(is_whole))?.summary;
         let (aside, ruling) = (self.tree.aside(target, Test::Chosen), self.tree.fine.get(&target));
         let (is_aside, manual) =
-            (aside.within(target), Vec::from_iter(ruling.into_iter().flat_map(|it| it.0.manual())));
+            (aside.within(target), Vec::from_iter(ruling.into_iter().flat_map(|it| it.0.manual()).copied()));
         Some(summary.view(self.slice(self.now), |it| {
             target.contains(&it.host)
                 && !is_aside(it.host.into(), it.tag)
-                && !manual
-                    .iter()
-                    .any(|selector| it.portion.shape.headers().are_hit_by(selector) == Some(true))
+                && !it.portion.shape.headers().without_mean().are_stopped_by(&manual)
                 && !self.is_copy(it)
         }))
     }

@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
-use floodwall_model::{Filter, Instant, NodeName, Plans, ShardId, Slack, Time, chance};
+use floodwall_model::{Class, Filter, Instant, LEAST_MTU, NodeName, Plans, ShardId, Slack, Time, chance};
 use floodwall_sketch::{Sample, Treatment};
 use floodwall_wire::alarm::{Alarm, SLICE_MS, Tag, Watch};
 use floodwall_wire::dual::Source;
@@ -52,8 +52,6 @@ const OVERLAP_SECONDS: i64 = 2;
 const MOVE_SECONDS: i64 = chance::SPANS_MS[1] / 1000;
 /// A record's packets and bytes count up to this, so that no sum of them overflows.
 const MOST: u64 = 1 << 46;
-/// A datagram's fragments are on average at least half of its path's largest packet, which is 1,280 bytes or more.
-const FRAGMENTED_BYTES: u64 = 640;
 /// Times of sending are rounded to this many slices, so that they seldom part a run.
 const DELAY_STEP: i64 = 8;
 
@@ -178,11 +176,19 @@ impl Forwarder {
     }
 
     /// Adds a sample that was a flow record, and not a packet's own header. An exporter that tracks fragments reports the
-    /// later ones under their datagram's ports, by which no edge can match them.
+    /// later ones under their datagram's ports and flags, by which no edge can match them. And a flow with a SYN among its flags
+    /// may have packets without one.
     #[inline(always)]
     pub fn add_flow(&mut self, sample: &Sample) {
-        let is_large = sample.bytes >= sample.packets.saturating_mul(FRAGMENTED_BYTES);
-        self.add_as(sample, sample.protocol_unknown | (is_large & sample.class.source_port().is_some()));
+        let is_large = sample.bytes >= sample.packets.saturating_mul(u64::from(LEAST_MTU / 2));
+        let is_mixed = sample.class == Class::Syn && {
+            let headers = sample.shape.headers();
+            is_large || (headers.tcp_flags.is_some() && headers.common_flags() == 0)
+        };
+        self.add_as(
+            sample,
+            sample.protocol_unknown | is_mixed | (is_large & sample.class.source_port().is_some()),
+        );
     }
 
     #[inline(always)]

@@ -68,29 +68,25 @@ impl Rules {
         oldest
     }
 
-    /// Marks a tag. Returns whether the record seems to be hit by a rule that has settled, if any rule touches its class.
+    /// Marks a tag. Returns whether the record is stopped by a rule that has settled, if any rule touches its class.
     #[inline]
     pub(super) fn mark(&self, host: IpAddr, tag: &mut Tag, shape: Shape) -> Option<bool> {
         let tables = self.tables[usize::from(host.is_ipv6())].iter();
         let rules = tables
             .filter_map(|(host_bits, table)| table.get(&bits_of(host).unbounded_shr((*host_bits).into())));
-        let (class, mut is_first, mut passes) = (tag.class(), true, true);
+        let (class, mut is_first) = (tag.class(), true);
         for Rule { ruling, changed_at, .. } in rules.filter(|rule| rule.ruling.touched.contains(class)) {
             let is_settled = Some(ruling.fingerprint.is_none() || self.running - *changed_at >= UNSETTLED);
             if ruling.hits_whole(*tag) {
                 return is_settled;
             }
-            let headers = shape.headers();
-            match ruling.hits(&headers) {
-                Some(true) => {
-                    *tag = tag.marked(false, is_first);
-                    return is_settled;
-                }
-                None if ruling.seems_to_hit(&headers) => return is_settled,
-                verdict => (is_first, passes) = (false, passes && verdict.is_some()),
+            if ruling.stops(&shape.headers()) {
+                *tag = tag.marked(false, is_first);
+                return is_settled;
             }
+            is_first = false;
         }
-        *tag = tag.marked(passes && !is_first, false);
+        *tag = tag.marked(!is_first, false);
         (!is_first).then_some(false)
     }
 }

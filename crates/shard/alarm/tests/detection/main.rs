@@ -25,4 +25,5 @@ mod services;
 mod shedding;
 mod slack;
 mod spares;
+mod unsure;
 mod width;

@@ -128,6 +128,33 @@ fn a_flood_that_imitates_the_service_is_stopped_and_said_to_be_inseparable() {
 }
 
 #[test]
+fn a_flood_that_grows_slowly_is_not_taken_for_the_service() {
+    for seed in 0..20 {
+        let (mut shard, flood) = (shard().seeded(seed), [udp(1.0, 123..=123, 9987, 468..=468)]);
+        shard.carry(&victim(), &voice()[1..2], 30.0, 0..ONSET + 30_000);
+        (0..30).for_each(|second| shard.carry(&victim(), &flood, 5.0, ONSET + 1000 * second..ONSET + 30_000));
+        shard.play();
+        let Fingerprint { collateral, is_separable, .. } = *fingerprint(&shard, host());
+        assert!(
+            is_separable && collateral.is_none_or(|it| it <= 1000),
+            "{seed}: {collateral:?}{}",
+            shard.story()
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "is taken for the service")]
+fn known_issue_a_probe_before_a_flood_is_not_taken_for_the_service() {
+    let (mut shard, flood) = (shard(), [udp(1.0, 123..=123, 9987, 468..=468)]);
+    shard.carry(&victim(), &voice()[1..2], 30.0, -2500..END);
+    shard.carry(&victim(), &flood, 50.0, 0..ONSET - 3000);
+    shard.carry(&victim(), &flood, 200.0, ONSET..END);
+    shard.play();
+    assert!(fingerprint(&shard, host()).is_separable, "the probe is taken for the service");
+}
+
+#[test]
 fn a_limit_in_bits_is_met_by_matching_the_few_large_packets() {
     let mut row = row("10.1.0.0/16", [100_000, 1_000_000, 1_000_000]);
     row.limits.host.bps = 100 * 1500 * 8 * u64::from(RATE);
@@ -179,24 +206,31 @@ fn late_routers_slack_and_a_backlog_neither_hide_a_flood_nor_pass_for_a_leak() {
 }
 
 #[test]
-fn behind_flow_caches_a_match_counts_on_a_length_only_if_every_packet_has_it() {
-    // The second flood's flows have a mean length of 750, which few of its packets have.
-    for flood in [one_length(1200), vec![udp(1.0, 19..=19, 9987, 100..=1400)]] {
-        let mut shard = shard();
-        shard.carry_in_flows(&voice(), 200, 40_000.0, -2000..28_000);
-        shard.carry_in_flows(&flood, 300, 200_000.0, 12_000..32_000);
-        shard.play();
-        assert_parted(&shard, host(), (&voice(), &flood), 23_000);
-    }
+fn behind_flow_caches_a_flood_is_parted_from_the_service_by_its_ports() {
+    // Its flows have a mean length of 750, which few of its packets have.
+    let (mut shard, flood) = (shard(), [udp(1.0, 19..=19, 9987, 100..=1400)]);
+    shard.carry_in_flows(&voice(), 200, 40_000.0, -2000..28_000);
+    shard.carry_in_flows(&flood, 300, 200_000.0, 12_000..32_000);
+    shard.play();
+    assert_parted(&shard, host(), (&voice(), &flood), 23_000);
 }
 
 #[test]
 fn a_flood_of_varied_lengths_at_the_services_port_is_stopped_though_caches_give_only_means() {
-    let (mut shard, flood) = (shard(), [udp(1.0, HIGH, 9987, 100..=1400)]);
-    shard.carry_in_flows(&voice(), 200, 40_000.0, -2000..28_000);
-    shard.carry_in_flows(&flood, 300, 200_000.0, 12_000..32_000);
-    shard.play();
-    assert!(shard.dropped(host(), &flood, 23_000) >= 0.9, "{}", shard.story());
+    // Flows that repeat ten long packets and three short ones have the records of flows of one length.
+    let repeated = vec![udp(10.0, HIGH, 9987, 1500..=1500), udp(3.0, HIGH, 9987, 200..=200)];
+    let varied = vec![udp(1.0, HIGH, 9987, 100..=1400)];
+    for (exported, sent) in [(&varied, &varied), (&one_length(1200), &repeated)] {
+        let mut shard = shard();
+        shard.carry_in_flows(&voice(), 200, 40_000.0, -2000..28_000);
+        shard.carry_in_flows(exported, 300, 200_000.0, 12_000..32_000);
+        shard.play();
+        assert!(
+            [exported, sent].iter().all(|it| shard.dropped(host(), it, 23_000) >= 0.9),
+            "{}",
+            shard.story()
+        );
+    }
 }
 
 #[test]
@@ -293,6 +327,24 @@ fn an_operators_match_explains_the_flood_that_it_hits_and_hides_no_other() {
         assert_eq!(target, if ruled == host() { ruled } else { "10.1.2.0/24".parse().unwrap() });
         assert_parted(&shard, target, (&voice(), &one_length(36)), END + 1200);
     }
+}
+
+#[test]
+fn the_rule_after_an_order_or_a_withdrawal_spares_a_steady_service() {
+    let takes_the_service = |(seed, is_ordered): &(u64, bool)| {
+        let mut shard =
+            Shard::with_collectors(vec![row("10.1.0.0/16", [100, 10_000, 20_000])], 1).seeded(*seed);
+        let end = 27_000 + 100 * *seed as i64;
+        shard.carry(&victim(), &voice()[1..2], 30.0, 0..end + 3000);
+        shard.carry(&victim(), &one_length(300), 300.0, ONSET..end + 3000);
+        shard.play_until(ONSET - 1000);
+        shard.set_filter(host(), is_ordered.then(|| with_matches(host(), "udp length 300")));
+        shard.play_until(end);
+        shard.set_filter(host(), None);
+        shard.play();
+        shard.rules[&host()] != Protocol::Udp.classes()
+    };
+    assert_eq!(Vec::from_iter(itertools::iproduct!(0..20, [true, false]).filter(takes_the_service)), []);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use floodwall_model::{Action, Class, ClassSet, Match, Protocol, Selector, TcpFlags};
+use floodwall_model::{Action, Class, ClassSet, LONGEST_PACKET, Match, Protocol, Selector, TcpFlags};
 use ipnet::IpNet;
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
@@ -139,6 +139,11 @@ fn tests(selector: Selector, target: IpNet) -> Vec<String> {
     let range = |field: &str, range: Option<(u16, u16)>| {
         range.map(|(first, last)| format!("{field} {}", [first, last].into_iter().dedup().join("-")))
     };
+    // Receive offload merges a train of full segments into one longer packet, before any hook sees them.
+    let length = length.map(|(first, last)| {
+        let takes_full_segments = protocol == Protocol::Tcp && (first..=last).contains(&LONGEST_PACKET);
+        (first, if takes_full_segments { u16::MAX } else { last })
+    });
     let rest = [
         src.map(|src| format!("{family} saddr {}", src.trunc())),
         range(&format!("{protocol} sport"), src_port),
