@@ -288,6 +288,18 @@ tests:
               runbook: docs/monitoring.md#floodwallblockingpaused
   - interval: 10s
     input_series:
+      - {series: 'floodwall_controller_unstopped_floods{instance="c"}', values: 0x59 1x70}
+    alert_rule_test:
+      - {alertname: FloodwallFloodNotStopped, eval_time: 9m50s}
+      - alertname: FloodwallFloodNotStopped
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: "critical"}
+            exp_annotations:
+              summary: "A flood is getting past its rule"
+              runbook: docs/monitoring.md#floodwallfloodnotstopped
+  - interval: 10s
+    input_series:
       - {series: 'floodwall_controller_alerts{instance="c"}', values: 0x59 1x70}
     alert_rule_test:
       - {alertname: FloodwallFloodNotBlocked, eval_time: 9m50s}

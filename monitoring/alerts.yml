@@ -234,6 +234,12 @@ groups:
         annotations:
           summary: "Blocking is still paused"
           runbook: docs/monitoring.md#floodwallblockingpaused
+      - alert: FloodwallFloodNotStopped
+        expr: max(floodwall_controller_unstopped_floods) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A flood is getting past its rule"
+          runbook: docs/monitoring.md#floodwallfloodnotstopped
       - alert: FloodwallFloodNotBlocked
         expr: max(floodwall_controller_alerts) > 0
         labels: {severity: info}

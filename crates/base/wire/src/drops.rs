@@ -25,6 +25,8 @@ pub struct Drops {
     /// Every filter of those was in effect.
     pub has_every_filter: bool,
     pub counting: Counting,
+    /// The counters are those of real packets, so what they lack has not been dropped.
+    pub is_measured: bool,
     pub can_blackhole: bool,
     pub filters: Vec<Dropped>,
     /// The targets of filters that may have dropped any amount, unseen by counters and by flow export.

@@ -190,6 +190,7 @@ impl Book {
             unexported: None,
             is_reported: roll.silent.is_clear() || !may_have_dropped,
             lacks_counters: roll.lacks_counters,
+            gauge: roll.gauge(&first).filter(|_| is_steady && first.effect == self.period().effect),
         }
     }
 

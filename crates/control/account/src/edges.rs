@@ -12,6 +12,7 @@ use rangemap::RangeSet;
 
 use crate::DOUBTED_SECONDS;
 use crate::book::Period;
+use crate::misses::Gauge;
 
 /// The seconds that a filter may take to reach an edge, and the news of a lost connection to reach a controller.
 pub(crate) const SLACK: Epoch = 2;
@@ -42,6 +43,9 @@ pub(crate) struct Roll {
     cannot_blackhole: Option<usize>,
     /// Some edge's drops are in the export and in no counter.
     pub(crate) lacks_counters: bool,
+    /// Some edge's counters do not show what its filters do, and some edge's are posted to it.
+    is_unmeasured: bool,
+    is_posted: bool,
 }
 
 impl Roll {
@@ -55,6 +59,8 @@ impl Roll {
         let (oldest, newest) = self.versions.unwrap_or(((first, edge), last));
         self.versions = Some((oldest.min((first, edge)), newest.max(last)));
         self.lacks_counters |= drops.counting == Counting::OnlyExported;
+        self.is_unmeasured |= !drops.is_measured || !drops.has_every_filter;
+        self.is_posted |= drops.counting != Counting::Device;
         let counts_all =
             drops.has_every_filter && matches!(drops.counting, Counting::Device | Counting::Routers);
         for (kind, applies) in [
@@ -76,6 +82,20 @@ impl Roll {
             .or(self.cannot_blackhole.filter(|_| period.effect.step == Mitigation::Blackhole))
             .or(behind.map(|(_, edge)| edge))
             .or(self.silent.minimum())
+    }
+
+    /// How a filter's drops were measured, if every edge had it and counted them.
+    pub(crate) fn gauge(&self, Period { version, effect, .. }: &Period) -> Option<Gauge> {
+        let is_everywhere =
+            self.silent.is_clear() && self.versions.is_some_and(|((oldest, _), _)| oldest >= *version);
+        let is_known = effect.step == Mitigation::Filter
+            && !effect.is_mixed
+            && !(self.is_posted && effect.rate_limit.is_some());
+        (is_everywhere && is_known && !self.is_unmeasured).then_some(if self.is_posted {
+            Gauge::Posted
+        } else {
+            Gauge::Read
+        })
     }
 
     /// Whether some edge's counters may be the sum of several routers'.

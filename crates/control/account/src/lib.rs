@@ -14,6 +14,7 @@ mod edges;
 mod effect;
 mod entry;
 mod intake;
+mod misses;
 mod second;
 mod shown;
 mod spans;

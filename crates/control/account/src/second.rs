@@ -15,6 +15,7 @@
 use floodwall_model::{Bounds, ByClass, Class, ClassLimit, ClassSet, Volume};
 
 use crate::entry::{Counted, Entry, Place};
+use crate::misses::Gauge;
 use crate::spans::{self, Together};
 
 /// Drops of so many times the matched export are more than sampling explains.
@@ -44,6 +45,8 @@ pub struct Second {
     pub(crate) is_reported: bool,
     /// Some edge exports what it drops, and counts none of it.
     pub(crate) lacks_counters: bool,
+    /// Set if every edge had the filter that is still in force, and counted its drops.
+    pub(crate) gauge: Option<Gauge>,
 }
 
 /// A second's traffic as a multiple of a limit.
@@ -218,7 +221,7 @@ impl Second {
     }
 
     /// How much of the matched traffic that was seen so many edges let through.
-    fn passed(&self, seen: Volume, edges: usize) -> Volume {
+    pub(crate) fn passed(&self, seen: Volume, edges: usize) -> Volume {
         let bits = self.rate_limit.unwrap_or(0) as f64 * edges as f64;
         seen.times((bits / (8.0 * seen.bytes.max(1) as f64)).min(1.0))
     }

@@ -249,6 +249,7 @@ impl Driver {
             let lacking =
                 decider.lacking_rules(context).filter(|(edge, _)| drains.until(edge, context.now).is_none());
             self.metrics.lacking_rules.set(lacking.map(|(_, count)| count).max().unwrap_or(0) as i64);
+            self.metrics.unstopped_floods.set(decider.unstopped(context).len() as i64);
             decider.poll_installations()
         });
         installations.map(|it| self.metrics.observe_installations(it)).is_some()

@@ -294,7 +294,17 @@ impl Installed {
             && !self.pollers.is_any_heard(Of::Routers, instant))
             || self.plays_exporting;
         let counting = if is_only_exported { Counting::OnlyExported } else { second.counting };
-        let drops = Drops { filters, counting, uncounted: uncounted.into_iter().collect(), ..second };
+        let is_measured = match self.binding.settings {
+            Settings::Simulated { .. } => false,
+            Settings::Nftables {} => true,
+            Settings::Bgp(_) => {
+                counting != Counting::Partial
+                    && self.pollers.is_any_heard(Of::Routers, instant)
+                    && self.pollers.missing(Of::Routers, instant).is_empty()
+            }
+        };
+        let drops =
+            Drops { filters, counting, is_measured, uncounted: uncounted.into_iter().collect(), ..second };
         self.counters.keep(&drops);
         drops
     }

@@ -19,7 +19,7 @@ use floodwall_model::{ClassLimit, ClassSet, Epoch, Instant, Limit, Mitigation, R
 use ipnet::IpNet;
 use rangemap::RangeSet;
 
-use super::Held;
+use super::{Held, misses};
 use crate::ledger::HOLD_SECONDS;
 use crate::{Context, Rule, escalation};
 
@@ -51,6 +51,8 @@ pub(crate) struct Standing {
     pub(crate) siftable: (Range<Epoch>, ClassSet),
     /// Its filter is lifted, and the flood could be getting through unseen.
     pub(crate) is_blind: bool,
+    /// The edges' counters show that its flood gets past its filter.
+    pub(crate) is_missed: bool,
     /// The step that it should change to, and the size of its flood.
     pub(crate) step: Option<(Mitigation, Volume)>,
     /// The most that the edges have dropped in a second, and all that they have.
@@ -84,6 +86,8 @@ pub(super) struct Count {
     pub(super) siftable: RangeSet<Epoch>,
     doubted: ClassSet,
     lifted_in: Option<Epoch>,
+    /// The last second in which its flood got past its filter, and when that was found.
+    pub(super) missed: Option<(Epoch, Epoch)>,
     peak: Volume,
     seen: (Epoch, Volume),
     /// When its size was last judged, for which version of the rule, and the result.
@@ -138,6 +142,7 @@ impl Count {
             siftable: RangeSet::new(),
             doubted: ClassSet::NONE,
             lifted_in: None,
+            missed: None,
             peak,
             seen,
             step,
@@ -249,6 +254,9 @@ impl Count {
             long_hold,
             siftable: (run(&self.siftable, self.floor, hold, now), self.doubted),
             is_blind: self.lifted_in.is_some_and(|since| is_overdue(since) || held == Some(Held::NoReading)),
+            is_missed: self.missed.is_some_and(|(epoch, found_in)| {
+                now - found_in <= DUE_SECONDS && misses::is_missed(account, rule, epoch, terms, context)
+            }),
             held,
             step: self.step.2,
             peak: self.peak,

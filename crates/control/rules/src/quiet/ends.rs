@@ -8,9 +8,9 @@ use std::ops::Range;
 use floodwall_model::{ClassSet, Epoch, RuleId, Volume};
 use ipnet::IpNet;
 
-use super::{Counted, Held, Standing};
+use super::{Counted, Held, Standing, misses};
 use crate::ledger::HOLD_SECONDS;
-use crate::{Command, Context, Decider, Ledger, Rule, StepTo};
+use crate::{Command, Context, Decider, Decision, Decisions, Ledger, Rule, StepTo};
 
 /// The most rules in one entry of the log.
 const CALLED_AT_ONCE: usize = 4096;
@@ -40,6 +40,7 @@ impl Standing {
             || self.seconds_to_look(Epoch::MIN) == 0
             || self.only_doubt(rule, Epoch::MIN).is_some()
             || self.is_blind
+            || self.is_missed
             || self.step.is_some()
             || !self.peak.within(rule.peak)
     }
@@ -106,12 +107,15 @@ impl Decider {
                 if watch.standing.version == rule.version {
                     let is_coarse = || self.edges(rule, context).iter().any(|edge| edge.coarse);
                     lists.add_changes(rule, &watch.standing, watch.proved_in, is_coarse, context);
+                    lists
+                        .widen
+                        .extend(watch.standing.is_missed.then(|| misses::widening(rule, context)).flatten());
                 }
             }
         }
         let alerts = self.alert_ends.poll_ends(&self.heard, Ledger::alert, context).into_iter();
         alerts.for_each(|alert| lists.quiet.push(named(alert)));
-        lists.into_commands()
+        lists.into_commands(ledger.version())
     }
 }
 
@@ -125,6 +129,7 @@ fn named(rule: &Rule) -> Named {
 #[derive(Default)]
 struct Lists {
     peaks: Vec<(IpNet, RuleId, Volume)>,
+    widen: Vec<Decision>,
     narrow: Vec<Named>,
     sift: Vec<(IpNet, RuleId, u64, ClassSet)>,
     up: Vec<StepTo>,
@@ -183,12 +188,13 @@ impl Lists {
         }
     }
 
-    fn into_commands(self) -> Vec<Command> {
-        fn of<T>(list: Vec<T>, command: fn(Vec<T>) -> Command) -> Option<Command> {
+    fn into_commands(self, judged: u64) -> Vec<Command> {
+        fn of<T>(list: Vec<T>, command: impl FnOnce(Vec<T>) -> Command) -> Option<Command> {
             (!list.is_empty()).then(|| command(list))
         }
         let commands = [
             of(self.peaks, Command::Peaked),
+            of(self.widen, |list| Command::Decide(Decisions { judged, list, settles: false })),
             of(self.narrow, Command::Narrow),
             of(self.sift, Command::Sift),
             of(self.up, Command::Escalate),

@@ -8,6 +8,7 @@ mod alerts;
 mod count;
 mod ends;
 mod held;
+mod misses;
 mod steps;
 mod terms;
 mod totals;
@@ -207,6 +208,9 @@ impl Counts {
             }
             if let Verdict::UnderWider(wider) = verdict {
                 split.push((wider, epoch));
+            }
+            if verdict == Verdict::Flood && misses::is_missed(account, rule, epoch, &terms, context) {
+                count.missed = count.missed.max(Some((epoch, now)));
             }
             count.note(epoch, verdict, now);
         }

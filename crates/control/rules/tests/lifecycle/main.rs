@@ -7,6 +7,7 @@ mod edges;
 mod escalation;
 mod expiry;
 mod fingerprints;
+mod misses;
 mod operator;
 mod provisional;
 mod quiet;

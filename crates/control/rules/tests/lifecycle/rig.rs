@@ -84,6 +84,7 @@ pub(crate) struct Second {
     /// The part of each edge's drops that piled up in a stall.
     pub(crate) backlog: u64,
     pub(crate) counting: [Counting; 2],
+    pub(crate) measured: [bool; 2],
     /// The class that the edges' counters name, if they are not for the whole target.
     pub(crate) counted_as: Option<Class>,
     /// What is seen is spread evenly over this many hosts of one subnet.
@@ -120,6 +121,7 @@ impl Second {
             abilities: Abilities::ALL,
             backlog: 0,
             counting: Default::default(),
+            measured: [false; 2],
             counted_as: None,
             hosts: 1,
             hit: Vec::new(),
@@ -424,6 +426,10 @@ impl Rig {
         self.ledger.alert(net(target)).map(|alert| alert.origin.clone())
     }
 
+    pub(crate) fn unstopped(&self) -> Vec<IpNet> {
+        self.decider.unstopped(context!(self))
+    }
+
     pub(crate) fn views(&self) -> Vec<RuleView> {
         self.decider.rules(context!(self))
     }
@@ -591,6 +597,7 @@ impl Rig {
                 versions: [std::mem::replace(&mut self.versions[index], version), version],
                 has_every_filter: true,
                 counting: second.counting[index],
+                is_measured: second.measured[index],
                 can_blackhole: second.abilities.blackhole,
                 filters,
                 uncounted,

@@ -163,6 +163,18 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
     if with_role(Role::Enforcer).next().is_none() {
         add(vec!["the cluster has no enforcer".into()], "no edge blocks any flood", false);
     }
+    let unstopped = api.controller.glance(|decider, context| decider.unstopped(context)).unwrap_or_default();
+    let unstopped = Vec::from_iter(unstopped.iter().map(ToString::to_string));
+    add(
+        Vec::from_iter((!unstopped.is_empty()).then(|| {
+            format!(
+                "the edges drop far less than the routers export of the floods on {}",
+                super::present::some_of(&unstopped)
+            )
+        })),
+        "those floods are getting past their rules, so check that their traffic crosses an edge",
+        false,
+    );
     add(
         behind(with_role(Role::Aggregator).filter(is_undrained)),
         "those replicas detect floods late and may miss short ones, so add a shard if it lasts",
