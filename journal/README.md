@@ -125,6 +125,7 @@ the sketch. The files follow the data's path.
 - [The final seeds of 0.6.0, and why some failed](final-seeds-0.6.0.md)
 - [A surge that fills a collector's queue](surges.md)
 - [Matches that leak](matches-that-leak.md)
+- [When traffic counts as stopped](surely-stopped.md)
 - [More failures](more-failures.md): further seeds and overloads widened the known issues.
 - [Stored files: damage, full disks and later versions](stored-files.md)
 - [One version of a saved minute](one-version.md)

@@ -120,6 +120,12 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A mixed flood of low worth was stopped late after collectors restarted](mixed-flood-after-restarts.md)
 - [A row's move restarted the proof of a flood](move-restarted-a-slow-proof.md)
 - [A narrow rule hid floods that it did not match](narrow-rule-hid-other-floods.md)
+- [A rule matched on lengths and flags that no packet had](matches-on-what-no-edge-sees.md)
+- [Traffic that a match might hit counted as stopped](unsure-traffic-counted-as-stopped.md)
+- [An edge's count of no drops changed nothing](no-drops-changed-nothing.md)
+- [A ninth match dropped the victim's whole service](ninth-match-took-the-service.md)
+- [The rule after a withdrawal or an expired order took an innocent protocol](next-rule-took-the-service.md)
+- [A slow ramp was taken for the service, and diverted](ramp-taken-for-the-service.md)
 - [A collector that had reconnected was never waited for again](reconnected-collector-never-awaited.md)
 - [A flood on never-block addresses blocked only their neighbours](never-block-flood-blocked-its-neighbours.md)
 - [One flooded address blocked a whole /13](one-flood-blocked-a-cut-row.md)
