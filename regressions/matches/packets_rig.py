@@ -125,7 +125,7 @@ def softflowd(cluster, rate=1):
     """The manual's command."""
     sampling = ["-s", str(rate)] if rate > 1 else []
     return Program(cluster, "softflowd", "-d", "-p", cluster.root + "/pid", "-c", "none", "-i", "outside", "-n",
-                   cluster.nodes["collector-0"]["flows"], *sampling, *"-v 9 -B 16000000 -t maxlife=1 -t expint=1".split())
+                   cluster.nodes["collector-0"]["flows"], *sampling, *["-v", "9", "-B", "16000000", "-t", "maxlife=1", "-t", "expint=1"])
 
 
 def pmacct(cluster, program="pmacctd", source="pcap_interface: outside"):
