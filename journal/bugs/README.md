@@ -343,6 +343,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A flood on a rule that an operator had kept paged nobody](flood-on-a-kept-rule-paged-nobody.md)
 - [A flood that no edge filtered paged nobody](flood-that-no-edge-filtered-paged-nobody.md)
 - [A hook that fell far behind was left out of step](hook-far-behind.md)
+- [A hook's event named the former owner's incident](hook-named-the-former-owners-incident.md)
 - [A former leader's late message reopened an incident](late-message-reopens-an-incident.md)
 - [A new hook was called for old attacks](new-hook-hears-old-attacks.md)
 - [The pager said "Blocked" while nothing was dropped](pager-says-blocked.md)
@@ -357,6 +358,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A webhook's attempt that had timed out arrived after the rule's end](timed-out-call-arrived-after-the-end.md)
 - [Two changes of leader during one slow `ban` left the host banned](two-failovers-left-a-ban.md)
 - [After a leader's restart, a FastNetMon `unban` overtook its `ban`](unban-overtakes-ban.md)
+- [`status` did not name a host that its script could not ban](unbanned-host-was-not-named.md)
 
 ## Windows, minutes and history
 

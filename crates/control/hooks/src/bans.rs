@@ -1,5 +1,6 @@
 //! Which targets a FastNetMon script should have banned.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use floodwall_model::Selector;
@@ -13,15 +14,25 @@ pub(crate) struct Bans {
     /// The script takes prefixes, and not only addresses.
     takes_cidr: bool,
     members: Members,
+    /// The hosts whose rules have only orders that a ban would undo.
+    spared_hosts: BTreeSet<IpNet>,
 }
 
 impl Bans {
     pub(crate) fn new(takes_cidr: bool) -> Self {
-        Self { takes_cidr, members: Members::default() }
+        Self { takes_cidr, members: Members::default(), spared_hosts: BTreeSet::new() }
     }
 
     /// Returns the other targets that these events bear on. With none given, anything may have changed.
     pub(crate) fn follow(&mut self, ledger: &Ledger, events: Option<&[&Event]>) -> Vec<IpNet> {
+        let changed = match events {
+            Some(events) => Vec::from_iter(events.iter().map(|event| event.rule.target())),
+            None => ledger.rules().map(|rule| rule.target()).chain(self.spared_hosts.clone()).collect(),
+        };
+        for host in changed.into_iter().filter(|target| is_host(*target)) {
+            let is_spared = ledger.rule(host).is_some_and(|rule| !rule.is_lifted() && !self.bans(rule));
+            _ = if is_spared { self.spared_hosts.insert(host) } else { self.spared_hosts.remove(&host) };
+        }
         let bears_on_a_cover = |event: &&Event| {
             let target = event.rule.target();
             let mut around = std::iter::successors(target.supernet(), IpNet::supernet);
@@ -52,8 +63,9 @@ impl Bans {
 
     /// The targets of the rules in force for which the script cannot be called.
     pub(crate) fn passed_over(&self, ledger: &Ledger) -> impl Iterator<Item = IpNet> {
-        let wide = self.members.wide.iter().filter_map(|target| ledger.rule(*target));
-        wide.filter(|rule| !rule.is_lifted() && !self.bans(rule)).map(|rule| rule.target())
+        let rules =
+            self.members.wide.iter().chain(&self.spared_hosts).filter_map(|target| ledger.rule(*target));
+        rules.filter(|rule| !rule.is_lifted() && !self.bans(rule)).map(|rule| rule.target())
     }
 
     /// A script usually blackholes what it is given, so it hears of no prefix unless its operator has asked for that.

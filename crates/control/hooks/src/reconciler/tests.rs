@@ -432,6 +432,22 @@ fn a_script_that_takes_only_addresses_is_given_none_for_a_subnet_and_says_so() {
     assert_eq!(rig.reconciler.passed_over(&rig.ledger), None);
 }
 
+#[test]
+fn a_host_whose_only_order_a_ban_would_undo_is_named_too() {
+    let mut rig = Rig::new(false);
+    let selector = "udp dst-port 443".parse().unwrap();
+    let measures = vec![floodwall_rules::Measure::Match { selector, action: None }];
+    rig.apply(Command::Block(Block {
+        measures,
+        ..Block::new(HOST.parse().unwrap(), ClassSet::NONE, None, "bob")
+    }));
+    rig.expect(&[]);
+    assert!(rig.reconciler.passed_over(&rig.ledger).unwrap().contains(HOST));
+    rig.withdraw(HOST);
+    rig.expect(&[]);
+    assert_eq!(rig.reconciler.passed_over(&rig.ledger), None);
+}
+
 fn behind_by(rules: usize) -> Rig {
     let mut rig = Rig::of(|| Style::Events(50));
     rig.commit_progress();

@@ -243,7 +243,7 @@ impl Ledger {
             }
         }
         attacks.hand_over(at);
-        self.follow_moves();
+        self.follow_moves(at);
     }
 
     /// Brings the attacks into line with a rule or an alert that has just begun, changed or ended.

@@ -16,7 +16,7 @@ pub struct Hooks {
     pub trouble: BTreeMap<String, String>,
     /// For each hook whose receiver keeps a state, the subjects that it has or may have on.
     pub told: BTreeMap<String, BTreeMap<Subject, Told>>,
-    /// Rises whenever a call is put in doubt behind the leader's back, or a rule goes to another incident with no event.
+    /// Rises whenever a call is put in doubt behind the leader's back, or a rule goes to another incident.
     pub doubts: u64,
     #[serde(default)]
     pub setbacks: BTreeMap<String, Setbacks>,

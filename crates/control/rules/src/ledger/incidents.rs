@@ -14,7 +14,7 @@ use floodwall_model::{Mitigation, RuleId, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attack, Ledger, Rule};
+use crate::{Attack, EventKind, Ledger, Rule};
 
 const GAP_MS: i64 = Incident::GAP_MS;
 /// An operator who withdraws its last rule has dealt with it. A flood that goes on raises an alert within this time.
@@ -254,15 +254,18 @@ impl Ledger {
         }
     }
 
-    /// Has the rules and alerts whose targets have changed hands name their new incidents.
-    pub(super) fn follow_moves(&mut self) {
+    /// Has the rules and alerts whose targets have changed hands name their new incidents, and tells the hooks.
+    pub(super) fn follow_moves(&mut self, at: Time) {
         for target in std::mem::take(&mut self.attacks.incidents.moved) {
             for rule in [&mut self.rules, &mut self.alerts, &mut self.sightings]
                 .into_iter()
                 .filter_map(|all| all.get_mut(&target))
             {
-                Arc::make_mut(rule).incident =
-                    self.attacks.of(rule).and_then(|attack| attack.incident.clone());
+                let incident = self.attacks.of(rule).and_then(|attack| attack.incident.clone());
+                if rule.incident != incident {
+                    Arc::make_mut(rule).incident = incident;
+                    self.journal.record(EventKind::Change, at, rule);
+                }
             }
             self.tail.hooks.doubts += 1;
         }

@@ -234,3 +234,13 @@ fn no_incident_has_two_customers_attacks_when_a_target_changes_hands() {
         assert_eq!(log.ledger.alerts().next().unwrap().incident, attacks[1].incident);
     }
 }
+
+#[test]
+fn hooks_hear_of_the_incident_that_a_change_of_hands_brings() {
+    let mut log = Log::new();
+    log.alert(Class::Udp, 0);
+    log.after(4).give_to("bolt");
+    log.after(10).apply(&Command::HandOver);
+    let told = log.ledger.events_after(0).last().unwrap().rule.incident.clone().unwrap();
+    assert_eq!(log.ledger.incident(&told).unwrap().customer, "bolt");
+}
