@@ -183,8 +183,13 @@ fn a_change_whose_answer_is_lost_is_not_reported_as_refused() {
     let cluster = Cluster::start(BINARY, Spec::default());
     cluster.succeed(&["token", "add", "ana", "--role", "viewer"]);
     let folder = losing_an_answer(&cluster);
-    assert_eq!(run_in(folder.path(), &["token", "revoke", "ana"]).status.code(), Some(3));
+    assert_eq!(run_in(folder.path(), &["token", "revoke", "ana"]).status.code(), Some(0));
     assert!(!cluster.succeed(&["token", "list"]).contains("ana"));
+    assert_eq!(cluster.succeed(&["audit"]).matches("revoke-token").count(), 1);
+    // Only the lost answer had the new token.
+    let folder = losing_an_answer(&cluster);
+    assert_eq!(run_in(folder.path(), &["token", "add", "ana", "--role", "viewer"]).status.code(), Some(3));
+    assert!(cluster.succeed(&["token", "list"]).contains("ana"));
 }
 
 #[test]
