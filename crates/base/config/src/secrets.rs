@@ -15,7 +15,7 @@ const AUTHORITY_CERT: &str = "authority.crt";
 const AUTHORITY_KEY: &str = "authority.secret";
 const OPERATOR_TOKEN: &str = "operator.token";
 const READ_ONLY_TOKEN: &str = "read-only.token";
-/// Only in the bundles of enforcers' hosts. The operator's comes first.
+/// Only in bundles, for the nodes that are not controllers. The operator's comes first.
 const TOKEN_DIGESTS: &str = "token-digests";
 /// The digests of the tokens that renewals have replaced. A node keeps a copy with its data.
 const REVOKED_TOKENS: &str = "revoked-tokens";
@@ -48,19 +48,25 @@ impl Secrets {
     ///
     /// Copying a bundle deletes nothing, so a host may still have the file of a role that it has lost. Each role reads
     /// only the file that its own bundle renews.
-    pub fn token_digests(&self, role: Role) -> Result<(String, Vec<String>), Error> {
-        let is_given = role == Role::Enforcer && self.0.join(TOKEN_DIGESTS).exists();
+    pub fn token_digests(&self, role: Role) -> Result<Vec<String>, Error> {
+        let is_given = role != Role::Controller && self.0.join(TOKEN_DIGESTS).exists();
         let digests = if is_given { self.read(TOKEN_DIGESTS)? } else { self.digests()? };
-        let mut digests = digests.lines().map(String::from);
-        Ok((digests.next().unwrap_or_default(), digests.collect()))
+        Ok(digests.lines().map(String::from).collect())
     }
 
-    /// The digests of every token that a node has been told is revoked, by this bundle or an earlier one. It notes them
-    /// in its data folder, so that a stale bundle brings none back.
-    pub fn revoked_tokens(&self, data_dir: &Path) -> (BTreeSet<String>, Result<(), Error>) {
+    /// The digests of every token that a node has been told is revoked, by this bundle, an earlier one or the controllers,
+    /// whose `news` it adds. It notes them in its data folder, so that a stale bundle brings none back.
+    pub fn revoked_tokens(
+        &self,
+        data_dir: &Path,
+        news: BTreeSet<String>,
+    ) -> (BTreeSet<String>, Result<(), Error>) {
         let noted = data_dir.join(REVOKED_TOKENS);
-        let all: BTreeSet<_> =
-            [&self.0.join(REVOKED_TOKENS), &noted].into_iter().flat_map(|path| lines(path)).collect();
+        let all: BTreeSet<_> = [&self.0.join(REVOKED_TOKENS), &noted]
+            .into_iter()
+            .flat_map(|path| lines(path))
+            .chain(news)
+            .collect();
         let text = Vec::from_iter(all.iter().cloned()).join("\n");
         let written = if all.is_empty() { Ok(()) } else { replace_file(&noted, &text, PRIVATE) };
         (all, written)
@@ -178,15 +184,14 @@ impl Secrets {
         Ok(())
     }
 
-    /// Copies what one node needs: its own key, and for a controller the tokens. An enforcer can check
-    /// tokens but not learn them, so a breached edge cannot command the controllers.
+    /// Copies what one node needs: its own key, and for a controller the tokens. The others can check
+    /// tokens but not learn them, so a breached one cannot command the controllers.
     pub(crate) fn share(&self, node: &Node, to: &Self) -> Result<(), Error> {
         let [cert, key] = files_of(&node.name);
         let mut names = vec![AUTHORITY_CERT, &cert, &key];
         match node.role {
             Role::Controller => names.extend([OPERATOR_TOKEN, READ_ONLY_TOKEN]),
-            Role::Enforcer => to.write(TOKEN_DIGESTS, &self.digests()?)?,
-            Role::Collector | Role::Aggregator => {}
+            _ => to.write(TOKEN_DIGESTS, &self.digests()?)?,
         }
         if matches!(node.role, Role::Controller | Role::Enforcer) && self.0.join(REVOKED_TOKENS).exists() {
             names.push(REVOKED_TOKENS);

@@ -1,13 +1,13 @@
 //! The event loop of a controller: the other end of every node's [`Uplink`](crate::Uplink).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use floodwall_keys::signing::Signer;
 use floodwall_model::{Instant, Member, NodeName, Plan, Plans, Role, Time};
 use floodwall_wire::Message;
-use floodwall_wire::link::{FromController, Health, Ping, Pong, Seen, ToController};
+use floodwall_wire::link::{FolderTokens, FromController, Health, Ping, Pong, Seen, ToController};
 use floodwall_wire::rules::RuleUpdate;
 
 use crate::plans::{Membership, Missed, Publisher};
@@ -41,20 +41,33 @@ pub struct NodeHealth {
 
 /// The nodes that a controller has heard from since it started, itself included.
 #[derive(Clone, Default)]
-pub struct Roster(Arc<Mutex<BTreeMap<NodeName, NodeHealth>>>);
+pub struct Roster {
+    nodes: Arc<Mutex<BTreeMap<NodeName, NodeHealth>>>,
+    /// Each replica and other controller that has reported, with the digests of the tokens that it knows to be revoked.
+    witnesses: Arc<Mutex<BTreeMap<NodeName, BTreeSet<String>>>>,
+}
 
 impl Roster {
     pub fn nodes(&self) -> BTreeMap<NodeName, NodeHealth> {
-        self.0.lock().unwrap().clone()
+        self.nodes.lock().unwrap().clone()
     }
 
     pub fn get(&self, name: &str) -> Option<NodeHealth> {
-        self.0.lock().unwrap().get(name).cloned()
+        self.nodes.lock().unwrap().get(name).cloned()
+    }
+
+    /// Whether any replica or other controller has said what it knows of the folder's tokens.
+    pub fn has_witness(&self) -> bool {
+        !self.witnesses.lock().unwrap().is_empty()
+    }
+
+    pub fn is_said_to_be_revoked(&self, digest: &str) -> bool {
+        self.witnesses.lock().unwrap().values().any(|revoked| revoked.contains(digest))
     }
 
     /// The connected nodes that have seen what the controllers lack.
     pub fn beyond(&self, is_lacking: impl Fn(Seen) -> bool) -> Vec<(NodeName, Seen)> {
-        let nodes = self.0.lock().unwrap();
+        let nodes = self.nodes.lock().unwrap();
         let ahead = nodes.iter().filter(|(_, node)| node.up && is_lacking(node.seen));
         ahead.map(|(name, node)| (name.clone(), node.seen)).collect()
     }
@@ -67,7 +80,7 @@ impl Roster {
     }
 
     fn handle_up(&self, name: &NodeName, since: Time) {
-        let mut nodes = self.0.lock().unwrap();
+        let mut nodes = self.nodes.lock().unwrap();
         let node = NodeHealth {
             up: true,
             since,
@@ -89,7 +102,7 @@ impl Roster {
     }
 
     fn change(&self, name: &str, change: impl FnOnce(&mut NodeHealth)) {
-        self.0.lock().unwrap().get_mut(name).map(change);
+        self.nodes.lock().unwrap().get_mut(name).map(change);
     }
 }
 
@@ -111,6 +124,7 @@ pub struct Downlink {
     whole_rules: Option<Frame>,
     changes: u64,
     entries_sent: (u64, Instant),
+    tokens: Option<FolderTokens>,
 }
 
 impl Downlink {
@@ -133,6 +147,7 @@ impl Downlink {
             whole_rules: None,
             changes: 0,
             entries_sent: Default::default(),
+            tokens: None,
             env,
         }
     }
@@ -199,6 +214,18 @@ impl Downlink {
         if entries + events > self.changes && (entries > known || now - at >= EVENTS_EVERY) {
             (self.changes, self.entries_sent) = (entries + events, (entries, now));
             self.tell(&[Role::Aggregator], &Message::FromController(FromController::Changes(self.changes)));
+        }
+    }
+
+    /// Tells every node the folder's committed tokens, and which of their forerunners are revoked.
+    pub fn publish_tokens(&mut self, digests: &[String], is_revoked: impl Fn(&String) -> bool) {
+        let replaces = self.env.tokens.all().into_iter().filter(is_revoked).collect();
+        let tokens = FolderTokens { digests: digests.into(), replaces };
+        if !digests.is_empty() && self.tokens.as_ref() != Some(&tokens) {
+            self.env.tokens.learn(&tokens);
+            self.reporter.report_revoked();
+            self.tell(&NODES, &Message::FromController(FromController::Tokens(tokens.clone())));
+            self.tokens = Some(tokens);
         }
     }
 
@@ -281,6 +308,9 @@ impl Downlink {
             let whole = || Frame::new(&Message::Rules(rules.clone().into()));
             self.env.net.send_frame(&peer.name, self.whole_rules.get_or_insert_with(whole));
         }
+        if let Some(tokens) = self.tokens.clone() {
+            self.env.net.send(&peer.name, &Message::FromController(FromController::Tokens(tokens)));
+        }
         if self.changes > 0 && peer.role == Role::Aggregator {
             self.env.net.send(&peer.name, &Message::FromController(FromController::Changes(self.changes)));
         }
@@ -289,7 +319,15 @@ impl Downlink {
     fn handle_link(&mut self, from: Peer, message: ToController) -> Option<Event> {
         match message {
             ToController::Ping(ping) => self.handle_ping(&from, &ping),
-            ToController::Health(health) => self.roster.handle_health(&from.name, health),
+            ToController::Health(health) => {
+                self.roster.handle_health(&from.name, health);
+                if matches!(from.role, Role::Aggregator | Role::Controller) {
+                    self.roster.witnesses.lock().unwrap().entry(from.name).or_default();
+                }
+            }
+            ToController::Revoked(digests) => {
+                drop(self.roster.witnesses.lock().unwrap().insert(from.name, digests))
+            }
             ToController::WantPlanAfter(_) => {}
             ToController::WantPlan(digest) => {
                 if let Some(frame) = self.publisher.frame(digest) {

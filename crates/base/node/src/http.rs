@@ -6,25 +6,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderName, StatusCode, Version, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::serve::Listener;
-use axum::{BoxError, Json, Router};
+use axum::{BoxError, Extension, Json, Router};
 use floodwall_model::Privilege;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use subtle::ConstantTimeEq;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
-use crate::Monitor;
 use crate::net::{Lobby, Proof};
-use floodwall_keys::{CertError, Credentials, token_digest};
+use crate::{Monitor, Tokens};
+use floodwall_keys::{CertError, Credentials};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection that takes longer to send its next request's head is closed.
@@ -35,6 +35,7 @@ const MAX_CONNECTIONS: usize = 2048;
 const BUFFER_BYTES: usize = 32 << 10;
 /// A client that takes nothing of its answer for this long is dropped, which frees the answer.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServeError {
@@ -49,11 +50,12 @@ pub async fn serve(
     address: SocketAddr,
     credentials: &Credentials,
     monitor: Monitor,
+    scrapers: impl Scrapers,
     routes: Router,
 ) -> Result<(), ServeError> {
     let app = Router::new()
         .route("/healthz", get(healthz))
-        .route("/metrics", get(metrics))
+        .route("/metrics", get(metrics).with_state((monitor.clone(), scrapers)))
         .with_state(monitor)
         .merge(routes);
     let tcp = TcpListener::bind(address).await.map_err(|source| ServeError::Listen { address, source })?;
@@ -87,8 +89,10 @@ async fn converse(
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_BYTES);
     let (app, from) = (TowerToHyperService::new(app), tcp.peer_addr()?);
+    let is_local = IsLocal(from.ip().to_canonical().is_loopback() || from.ip() == tcp.local_addr()?.ip());
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(from);
+        request.extensions_mut().insert(is_local);
         let (needs_token, answer, proof) =
             (request.uri().path().starts_with("/api/"), app.call(request), &proof);
         async move {
@@ -117,49 +121,53 @@ async fn healthz(State(monitor): State<Monitor>) -> (StatusCode, &'static str) {
     }
 }
 
-async fn metrics(State(monitor): State<Monitor>) -> impl IntoResponse {
-    (
-        [(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")],
-        monitor.metrics(),
-    )
+/// The connection comes from the node's own machine.
+#[derive(Clone, Copy)]
+struct IsLocal(bool);
+
+/// Whether a proxy may be passing on somebody else's request. With no header set, nginx shows itself by HTTP/1.0.
+fn is_proxied(request: &Parts) -> bool {
+    request.version < Version::HTTP_11
+        || request
+            .headers
+            .keys()
+            .map(HeaderName::as_str)
+            .any(|name| name.starts_with("x-forwarded-") || ["forwarded", "via", "x-real-ip"].contains(&name))
+}
+
+/// They show the carrier's routers and traffic, so only a program on this machine needs no token.
+async fn metrics<S: Scrapers>(
+    State((monitor, scrapers)): State<(Monitor, S)>,
+    Extension(IsLocal(is_local)): Extension<IsLocal>,
+    request: Parts,
+) -> Response {
+    match scrapers.admit(&request.headers).await {
+        Err(refusal) if !is_local || is_proxied(&request) || refusal.status() == StatusCode::FORBIDDEN => {
+            refusal
+        }
+        _ => ([(header::CONTENT_TYPE, OPEN_METRICS)], monitor.metrics()).into_response(),
+    }
 }
 
 pub const NO_TOKEN: &str =
     "send a valid token as `Authorization: Bearer TOKEN`; `floodwall token DIR` prints it";
 
-/// The tokens that a server accepts, held as digests.
-#[derive(Clone)]
-pub struct Tokens(Arc<[(String, Privilege)]>);
+/// Judges the token of a request for `/metrics`.
+pub trait Scrapers: Clone + Send + Sync + 'static {
+    /// A 403 says that its holder may not read them from anywhere.
+    fn admit(&self, headers: &HeaderMap) -> impl Future<Output = Result<(), Response>> + Send;
+}
 
-impl Tokens {
-    /// From each token's [`token_digest`].
-    pub fn from_digests(operator: String, read_only: Vec<String>) -> Self {
-        let read_only = read_only.into_iter().map(|digest| (digest, Privilege::Viewer));
-        Self([(operator, Privilege::Admin)].into_iter().chain(read_only).collect())
+impl Scrapers for Tokens {
+    async fn admit(&self, headers: &HeaderMap) -> Result<(), Response> {
+        bearer(headers).and_then(|token| self.privilege(token)).map(drop).ok_or_else(unauthorized)
     }
+}
 
-    /// Adds a token that may do everything on this server.
-    pub fn with_own(&self, token: &str) -> Self {
-        Self(self.0.iter().cloned().chain([(token_digest(token), Privilege::Admin)]).collect())
-    }
-
-    /// Makes every route of `routes` need a token, and those that change something need the operator's. The routes
-    /// take no query parameters.
-    pub fn protect<S: Clone + Send + Sync + 'static>(&self, routes: Router<S>) -> Router<S> {
-        routes.route_layer(middleware::from_fn_with_state(self.clone(), authorize))
-    }
-
-    /// The operator's comes first.
-    pub fn digests(&self) -> impl Iterator<Item = &String> {
-        self.0.iter().map(|(digest, _)| digest).filter(|digest| !digest.is_empty())
-    }
-
-    /// What a token allows, if it is one of these.
-    pub fn privilege(&self, token: &str) -> Option<Privilege> {
-        let digest = token_digest(token);
-        let known = self.0.iter().filter(|(known, _)| known.as_bytes().ct_eq(digest.as_bytes()).into());
-        known.fold(None, |_, (_, privilege)| Some(*privilege))
-    }
+/// Makes every route of `routes` need a token, and those that change something need the operator's. The routes take no
+/// query parameters.
+pub fn protect(routes: Router, tokens: Tokens) -> Router {
+    routes.route_layer(middleware::from_fn_with_state(tokens, authorize))
 }
 
 /// The token that a request carries.

@@ -17,6 +17,7 @@ mod rules;
 mod scratch;
 pub mod stamp;
 mod time;
+mod tokens;
 mod uplink;
 
 use floodwall_model::{Lineage, Member, NodeName};
@@ -29,6 +30,7 @@ pub use monitor::Monitor;
 pub use net::{Event, Frame, Inbox, Net, Peer, Stranger};
 pub use pages::{Leaf, Pages};
 pub use rules::{RuleChanges, RuleFeed, RuleSet};
+pub use tokens::Tokens;
 pub use uplink::{Input, Uplink};
 
 /// What the maker of an [`Env`] implements. Roles have no use for it.
@@ -57,4 +59,5 @@ pub struct Env {
     /// Made from the node's key, so that it outlives a restart and the loss of the disk.
     pub secret: [u8; 32],
     pub monitor: Monitor,
+    pub tokens: Tokens,
 }

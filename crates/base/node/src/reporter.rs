@@ -9,7 +9,7 @@ use floodwall_wire::Message;
 use floodwall_wire::link::{Health, Ping, Seen, ToController};
 use tokio::time::Sleep;
 
-use crate::{Clock, Env, Monitor, Net};
+use crate::{Clock, Env, Monitor, Net, Tokens};
 
 /// All controllers are pinged in one round, which wakes the node four times.
 const ROUND: Duration = Duration::from_millis(500);
@@ -28,6 +28,8 @@ pub(crate) struct Reporter {
     net: Net,
     clock: Clock,
     monitor: Monitor,
+    /// Only replicas and controllers say which are revoked, since answers come from them.
+    tokens: Option<Tokens>,
     /// The connected controllers, and how many hurried pings each is still due.
     controllers: BTreeMap<NodeName, u8>,
     started: Instant,
@@ -47,6 +49,7 @@ impl Reporter {
             net: env.net.clone(),
             clock: env.clock.clone(),
             monitor: env.monitor.clone(),
+            tokens: matches!(env.me.role, Role::Aggregator | Role::Controller).then(|| env.tokens.clone()),
             controllers: BTreeMap::new(),
             started: env.clock.instant(),
             next_round: env.clock.instant(),
@@ -60,6 +63,7 @@ impl Reporter {
     pub(crate) fn handle_up(&mut self, controller: &NodeName) {
         self.controllers.insert(controller.clone(), 0);
         self.net.send(controller, &self.ping());
+        self.revoked().inspect(|revoked| _ = self.net.send(controller, revoked));
         self.net.send(controller, &Message::ToController(ToController::Health(self.health.clone())));
         self.hurry(controller);
     }
@@ -115,6 +119,15 @@ impl Reporter {
             self.health = health.clone();
             self.net.broadcast(self.controllers.keys(), &Message::ToController(ToController::Health(health)));
         }
+    }
+
+    pub(crate) fn report_revoked(&self) {
+        self.revoked().inspect(|revoked| self.net.broadcast(self.controllers.keys(), revoked));
+    }
+
+    fn revoked(&self) -> Option<Message> {
+        let revoked = self.tokens.as_ref()?.revoked();
+        (!revoked.is_empty()).then_some(Message::ToController(ToController::Revoked(revoked)))
     }
 
     /// The health that was last reported.

@@ -274,6 +274,10 @@ impl Uplink {
             }
             FromController::Plan(bytes) => self.fetcher.handle_plan(from, bytes),
             FromController::Changes(changes) => self.fetcher.cache.note_changes(changes),
+            FromController::Tokens(tokens) => {
+                self.env.tokens.learn(&tokens);
+                self.reporter.report_revoked();
+            }
             FromController::Farewell(plan) => {
                 // A controller with an older plan has yet to learn that this node was added, and so it may have been
                 // since the farewell was sent, if another controller has admitted it.

@@ -107,6 +107,7 @@ pub async fn start(settings: Settings) -> Result<Env, StartError> {
         disk,
         rng: StdRng::from_os_rng(),
         monitor,
+        tokens: Default::default(),
     })
 }
 

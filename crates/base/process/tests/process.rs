@@ -7,11 +7,12 @@ use axum::Router;
 use axum::routing::{get, post};
 use floodwall_keys::{Authority, token_digest};
 use floodwall_model::{Member, Role};
-use floodwall_node::http::{self, Tokens};
 use floodwall_node::{Env, Event, Frame, Monitor};
+use floodwall_node::{Tokens, http};
 use floodwall_process::{self as process, Settings, StartError};
 use floodwall_testkit::Ports;
 use floodwall_wire::Message;
+use floodwall_wire::link::FolderTokens;
 use floodwall_wire::link::FromController;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -159,9 +160,11 @@ async fn health_and_metrics_need_no_token_reads_need_any_and_changes_need_the_op
     let routes = Router::new()
         .route("/rules", get(async || ()).post(async || ()))
         .route("/rules/{id}", post(async || ()));
-    let routes = Tokens::from_digests(token_digest("op"), vec![token_digest("ro")]).protect(routes);
+    let tokens = Tokens::default();
+    tokens.learn(&FolderTokens { digests: ["op", "ro"].map(token_digest).into(), ..Default::default() });
+    let routes = http::protect(routes, tokens.clone());
     let (monitor, credentials) = (Monitor::default(), site.settings(EDGE, CONTROLLER).credentials);
-    http::serve(site.address(), &credentials, monitor.clone(), routes).await.unwrap();
+    http::serve(site.address(), &credentials, monitor.clone(), tokens, routes).await.unwrap();
 
     assert_eq!(request(site.address(), "GET /healthz", "").await, "503");
     monitor.set_ready(true);

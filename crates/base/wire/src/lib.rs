@@ -115,6 +115,9 @@ impl Message {
                 | link::FromController::Plan(_)
                 | link::FromController::Voucher(_),
             ) if from == Aggregator => to == Collector,
+            Self::ToController(link::ToController::Revoked(_)) => {
+                to == Controller && matches!(from, Aggregator | Controller)
+            }
             Self::ToController(_) => to == Controller,
             Self::FromController(_) => from == Controller,
 

@@ -1,9 +1,10 @@
 //! Between every node and every controller: time, plans and health. Replicas also pass plans on.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use floodwall_model::NodeName;
+use floodwall_model::{NodeName, Privilege};
 use serde::{Deserialize, Serialize};
 
 /// To a controller, from any node.
@@ -16,6 +17,9 @@ pub enum ToController {
     WantPlan(PlanDigest),
     /// From a controller that has no leader, to a replica: asks for the first plan after this version.
     WantPlanAfter(u64),
+    /// From a replica or a controller: the digests of the folder's tokens that it knows to be revoked, if there are any.
+    /// It is sent on connecting, ahead of the health, and whenever there are more.
+    Revoked(BTreeSet<String>),
 }
 
 /// From a controller, to any node.
@@ -33,6 +37,20 @@ pub enum FromController {
     Changes(u64),
     /// It goes with each offer to collectors and replicas, and replicas pass it on to collectors.
     Voucher(Voucher),
+    /// Those that are committed. Sent on connecting, and whenever they change.
+    Tokens(FolderTokens),
+}
+
+/// The digests of the two tokens in a cluster's folder, and of all that they have been renewed from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FolderTokens {
+    pub digests: Vec<String>,
+    pub replaces: BTreeSet<String>,
+}
+
+impl FolderTokens {
+    /// In the order of `digests`.
+    pub const PRIVILEGES: [Privilege; 2] = [Privilege::Admin, Privilege::Viewer];
 }
 
 /// A controller's signature on its offer.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodwall_model::{Privilege, Time};
+use floodwall_wire::link::FolderTokens;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{AuditLog, Entry, KEEP_DAYS};
@@ -14,7 +15,7 @@ const MOST_TOKENS: usize = 10_000;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Actor {
     pub name: String,
-    /// A named token's digest. `None` for the tokens in the cluster's folder.
+    /// Its token's digest. `None` where the controllers act by themselves.
     pub digest: Option<String>,
     /// The same in each try at one change, if the client gave it one.
     pub key: Option<u64>,
@@ -45,13 +46,6 @@ impl Token {
     pub fn has_expired(&self, now: Time) -> bool {
         self.terms.expires_at.is_some_and(|end| end <= now)
     }
-}
-
-/// The digests of a bundle's two tokens, and of all that its folder has renewed them from.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FolderTokens {
-    pub digests: Vec<String>,
-    pub replaces: BTreeSet<String>,
 }
 
 /// What an operator asked for, as the audit log words it.
@@ -123,10 +117,16 @@ impl Access {
         self.log.clone().into_latest_first()
     }
 
-    /// Checked as the log is applied, so that no change follows its token's revocation.
-    pub(crate) fn admit(&self, actor: &Actor) -> Result<(), Denial> {
-        let is_valid = actor.digest.as_ref().is_none_or(|digest| self.tokens.contains_key(digest));
-        is_valid.then_some(()).ok_or(Denial::Revoked)
+    pub(crate) fn is_revoked(&self, digest: &str) -> bool {
+        self.revoked.contains(digest)
+    }
+
+    /// Checked as the log is applied, so that no change follows its token's revocation, renewal or expiry.
+    pub(crate) fn admit(&self, actor: &Actor, at: Time) -> Result<(), Denial> {
+        let is_valid = |digest: &String| {
+            self.folder.contains(digest) || self.token(digest).is_some_and(|token| !token.has_expired(at))
+        };
+        actor.digest.as_ref().is_none_or(is_valid).then_some(()).ok_or(Denial::Revoked)
     }
 
     pub(crate) fn add(&mut self, token: Token) -> Result<(), Denial> {

@@ -295,6 +295,7 @@ impl Driver {
         let state = self.handle.0.state.borrow();
         if self.caught_up {
             self.downlink.publish_changes(state.access.log.count(), state.ledger.last_event());
+            self.downlink.publish_tokens(&state.access.folder, |digest| state.access.is_revoked(digest));
         }
     }
 

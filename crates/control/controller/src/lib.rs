@@ -36,8 +36,9 @@ use std::sync::Arc;
 use floodwall_consensus::{Charter, Consensus};
 pub use floodwall_consensus::{Stopped, Unavailable};
 use floodwall_node::{DiskError, Downlink, Env};
+pub use floodwall_wire::link::FolderTokens;
 
-pub use access::{Access, Actor, Deed, Denial, FolderTokens, Terms, Token};
+pub use access::{Access, Actor, Deed, Denial, Terms, Token};
 pub use audit::Entry;
 pub use balance::balance;
 pub use balancing::keep_balanced;

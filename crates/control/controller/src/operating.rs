@@ -56,6 +56,21 @@ impl Handle {
         self.0.own_tokens.get_or_init(|| tokens);
     }
 
+    /// Commits the bundle's tokens, if they are the first or renew those that are listed.
+    pub(crate) async fn list_own_tokens(&self) -> Result<(), Unavailable> {
+        let unlisted = || {
+            self.0.own_tokens.get().filter(|own| !self.has_begun() || self.access(|it| it.would_list(own)))
+        };
+        if unlisted().is_some() {
+            self.barrier().await?;
+        }
+        if let Some(own) = unlisted() {
+            self.propose(Change::Tokens(self.name().clone(), own.clone())).await?;
+            self.0.consensus.barrier().await?;
+        }
+        Ok(())
+    }
+
     /// The digests of the folder's tokens that are valid, as far as this controller knows. The operator's comes first.
     pub fn folder_tokens(&self) -> Vec<String> {
         let (own, has_begun) = (self.0.own_tokens.get(), self.has_begun());
@@ -102,6 +117,8 @@ impl Handle {
         if !is_on_tokens && !self.access(|access| access.log.has_room_for(&deed.by.name, self.now())) {
             return Err(Denial::TooManyChanges.into());
         }
+        // A controller takes its bundle's new tokens from its start, and the log must know them first.
+        self.list_own_tokens().await?;
         match self.propose(Change::Asked(deed, request)).await? {
             Outcome::Denied(denial) => Err(denial.into()),
             outcome => Ok(outcome),

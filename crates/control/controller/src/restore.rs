@@ -41,6 +41,16 @@ impl Handle {
         }
     }
 
+    /// Fails while this controller has been alone since it started. Its disk and its bundle may then both be old copies.
+    pub async fn await_witness(&self) -> Result<(), Error> {
+        let heard = async {
+            while !self.0.roster.has_witness() {
+                sleep(RETRY_AFTER).await;
+            }
+        };
+        tokio::select! { biased; () = heard => Ok(()), caught_up = self.catch_up() => caught_up }
+    }
+
     pub(crate) fn trouble(&self) -> Option<Trouble> {
         self.has_lost_commits().then_some(Trouble::Undeclared).or(self.0.consensus.trouble())
     }

@@ -42,13 +42,8 @@ pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedText
         .disk
         .offload(move || Draft::new(Files { plan: Plan::clone(&plan), base, texts }, Route::Start));
     crate::restore::catch_up(handle).await;
-    while let Some(own) = shared.own_tokens.get().filter(|own| handle.access(|access| access.would_list(own)))
-    {
-        if handle.propose(Change::Tokens(me.clone(), own.clone())).await.is_err()
-            || consensus.barrier().await.is_err()
-        {
-            sleep(RETRY_AFTER).await;
-        }
+    while handle.list_own_tokens().await.is_err() {
+        sleep(RETRY_AFTER).await;
     }
     let (draft, registry) = (draft.await, handle.registry(Registry::clone));
     let compare = move || {

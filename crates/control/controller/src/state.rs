@@ -5,11 +5,11 @@ use std::sync::Arc;
 use floodwall_consensus::Machine;
 use floodwall_model::{Lineage, NodeName, Place, Plans, Role, Time};
 use floodwall_rules::{Command, Ledger, Origin, Refusal, Rule};
-use floodwall_wire::link::Seen;
+use floodwall_wire::link::{FolderTokens, Seen};
 use floodwall_wire::rules::Reached;
 use serde::{Deserialize, Serialize};
 
-use crate::access::{Access, Actor, Deed, Denial, FolderTokens, Token};
+use crate::access::{Access, Actor, Deed, Denial, Token};
 use crate::drains::{Drain, Drains};
 use crate::files::Draft;
 use crate::plans::{Found, Registry, Rejection, Reloaded};
@@ -220,7 +220,7 @@ impl State {
     }
 
     fn answer(&mut self, mut deed: Deed, request: Request, at: Time) -> Result<Outcome, Denial> {
-        self.access.admit(&deed.by)?;
+        self.access.admit(&deed.by, at)?;
         let (outcome, result) = match request {
             Request::Rules(command) => match self.command(&[command], at) {
                 Outcome::Rules(Ok(rule)) => {

@@ -1,18 +1,22 @@
 //! Finds whose token a request carries, and whether its role allows the request.
+//!
+//! Every kind of token goes through [`Gate::identify`], before the request and again once a read has its answer. The
+//! state only moves on, so a token that is valid then was valid in the state that gave the answer. A stream is checked
+//! for as long as it is open, and a change as the log applies it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::{Method, header};
+use axum::http::{HeaderMap, Method, header};
 use axum::middleware::Next;
-use axum::response::Response;
-use floodwall_controller::{Actor, Handle, Token};
+use axum::response::{IntoResponse, Response};
+use floodwall_controller::{Actor, FolderTokens, Handle, Token};
 use floodwall_model::Privilege;
-use floodwall_node::http::{self, Tokens};
+use floodwall_node::http;
 use futures_util::StreamExt;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
@@ -26,108 +30,168 @@ pub(crate) const FOLDER_NAMES: [&str; 2] = ["operator", "read-only"];
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Unknown tokens cause at most one question to the leader in this long.
 const STRANGERS_WAIT: Duration = Duration::from_millis(300);
+/// A stream's event needs word from the leader that is no older than this.
 const RECHECK_STREAM: Duration = Duration::from_millis(500);
-/// The routes by which `status` and the dashboard tell an operator to declare a restore.
-const ON_HEALTH: [&str; 4] = ["/status", "/problems", "/exporters", "/whoami"];
+/// The routes by which `status`, the dashboard and scrapers tell an operator what is wrong with the controllers.
+const ON_HEALTH: [&str; 5] = ["/status", "/problems", "/exporters", "/whoami", "/metrics"];
 
-/// The named tokens, which only the leader knows for certain.
-#[derive(Clone)]
-pub(crate) struct NamedTokens {
-    controller: Handle,
-    /// The controller holds every change that was acknowledged before this. Requests share one question to the leader.
-    current_at: Arc<Mutex<Option<Instant>>>,
+/// A token's holder, as a request names it.
+struct Claim {
+    digest: String,
+    is_named: bool,
+    is_on_health: bool,
+    method: Method,
+    headers: HeaderMap,
 }
 
-impl NamedTokens {
+impl Claim {
+    fn new(method: &Method, route: &str, headers: &HeaderMap) -> Result<Self, Error> {
+        let token = http::bearer(headers).ok_or(Error::Unauthorized)?;
+        Ok(Self {
+            digest: floodwall_keys::token_digest(token),
+            is_named: token.starts_with(NAMED_PREFIX),
+            is_on_health: ON_HEALTH.contains(&route),
+            method: method.clone(),
+            headers: headers.clone(),
+        })
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Gate {
+    controller: Handle,
+    /// The controller holds every change that was acknowledged before this.
+    current_at: watch::Sender<Option<Instant>>,
+    /// Requests share one question to the leader.
+    asking: Arc<Mutex<()>>,
+}
+
+impl Gate {
     pub(crate) fn new(controller: Handle) -> Self {
-        Self { controller, current_at: Arc::default() }
+        Self { controller, current_at: watch::Sender::default(), asking: Arc::default() }
     }
 
-    /// The token with this digest, as it was at `since` or later.
-    async fn find(&self, digest: &str, since: Instant) -> Result<Token, Error> {
-        self.controller.plans().ok_or_else(Error::catching_up)?;
-        let find = || self.controller.access(|access| access.token(digest).cloned());
-        if find().is_none() {
-            sleep(STRANGERS_WAIT).await;
+    /// Who is asking, as far as this controller knows.
+    fn look_up(&self, Claim { digest, method, headers, .. }: &Claim) -> Result<Caller, Error> {
+        if let Some(place) = self.controller.folder_tokens().iter().position(|listed| listed == digest) {
+            let (name, role) = (FOLDER_NAMES[place].into(), FolderTokens::PRIVILEGES[place]);
+            return Ok(Caller { name, role, customer: None });
+        }
+        let token = self.controller.access(|access| access.token(digest).cloned());
+        match token.filter(|token| !token.has_expired(self.controller.now())).ok_or(Error::Unauthorized)? {
+            Token { name, privilege, terms, .. } if terms.groups.is_empty() => {
+                Ok(Caller { name, role: privilege, customer: terms.customer })
+            }
+            proxy => crate::proxy::caller(&proxy, method, headers),
+        }
+    }
+
+    /// Who is asking, as things stood at `since` or later.
+    ///
+    /// Only the leader knows the named tokens for certain. The folder's must read saved minutes with no leader, so the
+    /// replicas and the other controllers say which of those they know to be revoked, and the leader is asked only then.
+    async fn identify(&self, claim: &Claim, since: Instant) -> Result<Caller, Error> {
+        if !claim.is_on_health {
+            self.controller.vouch_for_tokens()?;
+        }
+        if claim.is_named {
+            self.controller.plans().ok_or_else(Error::catching_up)?;
+            if self.controller.access(|access| access.token(&claim.digest).is_none()) {
+                sleep(STRANGERS_WAIT).await;
+            }
+            self.catch_up(since).await?;
+        } else if self.controller.roster().is_said_to_be_revoked(&claim.digest) && self.look_up(claim).is_ok()
+        {
+            // The word may be later than `since`.
+            self.catch_up(Instant::now()).await?;
+        }
+        self.look_up(claim)
+    }
+
+    async fn catch_up(&self, since: Instant) -> Result<(), Error> {
+        let is_current = || *self.current_at.borrow() > Some(since);
+        if is_current() {
+            return Ok(());
         }
         let catch_up = async {
-            let mut current_at = self.current_at.lock().await;
-            if current_at.is_none_or(|at| at <= since) {
+            let _turn = self.asking.lock().await;
+            if !is_current() {
                 let asked_at = Instant::now();
                 self.controller.catch_up().await.ok()?;
-                *current_at = Some(asked_at);
+                self.current_at.send_replace(Some(asked_at));
             }
             Some(())
         };
-        let unsure =
-            "this controller cannot reach a leader, and so cannot tell whether a named token is valid";
-        timeout(PATIENCE, catch_up).await.ok().flatten().ok_or_else(|| Error::Unavailable(unsure.into()))?;
-        find().filter(|token| !token.has_expired(self.controller.now())).ok_or(Error::Unauthorized)
+        let unsure = "this controller cannot reach a leader, and so cannot tell whether this token is valid";
+        timeout(PATIENCE, catch_up).await.ok().flatten().ok_or_else(|| Error::Unavailable(unsure.into()))
+    }
+
+    /// Fails if the claim has come to stand for nobody, or for somebody else.
+    async fn confirm(&self, claim: &Claim, caller: &Caller, since: Instant) -> Result<(), Error> {
+        (self.identify(claim, since).await? == *caller).then_some(()).ok_or(Error::Unauthorized)
+    }
+
+    /// Ends a stream before the first event that follows its token's end. Every topic has an event each second.
+    fn guard(self, body: Body, claim: Claim, caller: Caller) -> Body {
+        let held = Arc::new((self, claim, caller));
+        Body::from_stream(body.into_data_stream().take_while(move |_| {
+            let held = held.clone();
+            async move {
+                let (gate, claim, caller) = &*held;
+                gate.confirm(claim, caller, Instant::now() - RECHECK_STREAM).await.is_ok()
+            }
+        }))
+    }
+}
+
+/// Any token but a customer's reads the metrics.
+impl http::Scrapers for Gate {
+    async fn admit(&self, headers: &HeaderMap) -> Result<(), Response> {
+        let admit = async {
+            let caller =
+                self.identify(&Claim::new(&Method::GET, "/metrics", headers)?, Instant::now()).await?;
+            caller.customer.map_or(Ok(()), |_| Err(crate::confine::closed()))
+        };
+        admit.await.map_err(Error::into_response)
     }
 }
 
 /// Handlers find the [`Caller`], the [`Actor`] and the [`Privilege`] among the request's extensions.
 pub(crate) async fn authorize(
-    State(named): State<NamedTokens>,
+    State(gate): State<Gate>,
     route: MatchedPath,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Error> {
-    let token = http::bearer(request.headers()).ok_or(Error::Unauthorized)?;
-    let route = route.as_str().trim_start_matches("/api/v1");
-    if !ON_HEALTH.contains(&route) {
-        named.controller.vouch_for_tokens()?;
-    }
-    let needed = needed(request.method(), route);
-    let digest = floodwall_keys::token_digest(token);
-    let listed = || {
-        let mut digests = named.controller.folder_tokens().into_iter();
-        Tokens::from_digests(digests.next()?, digests.collect()).privilege(token)
-    };
-    let (caller, digest) = match listed() {
-        Some(privilege) => {
-            // An empty disk and a stale bundle know of no renewal. Saved minutes must be served all the same.
-            if needed > Privilege::Viewer && privilege >= needed && named.controller.plans().is_none() {
-                named.controller.catch_up().await?;
-                listed().ok_or(Error::Unauthorized)?;
-            }
-            let name = FOLDER_NAMES[usize::from(privilege == Privilege::Viewer)];
-            (Caller { name: name.into(), role: privilege, customer: None }, None)
-        }
-        None if token.starts_with(NAMED_PREFIX) => {
-            let token = named.find(&digest, Instant::now()).await?;
-            let caller = match token.terms.groups.is_empty() {
-                true => Caller { name: token.name, role: token.privilege, customer: token.terms.customer },
-                false => crate::proxy::caller(&token, request.method(), request.headers())?,
-            };
-            (caller, Some(digest))
-        }
-        None => return Err(Error::Unauthorized),
-    };
-    let privilege = caller.role;
-    if privilege < needed {
-        let has = if privilege == Privilege::Viewer { "is read-only" } else { "is a responder's" };
+    let (route, arrived_at) = (route.as_str().trim_start_matches("/api/v1"), Instant::now());
+    let claim = Claim::new(request.method(), route, request.headers())?;
+    let (caller, needed) = (gate.identify(&claim, arrived_at).await?, needed(request.method(), route));
+    if caller.role < needed {
+        let has = if caller.role == Privilege::Viewer { "is read-only" } else { "is a responder's" };
         return Err(Error::Forbidden(format!(
             "this token {has}, and the request needs the role {}",
             needed.name()
         )));
     }
-    request.extensions_mut().insert(Actor { name: caller.name.clone(), digest: digest.clone(), key: None });
-    request.extensions_mut().insert(caller);
-    request.extensions_mut().insert(privilege);
+    let mut query = form_urlencoded::parse(request.uri().query().unwrap_or_default().as_bytes());
+    let only_reads = needed == Privilege::Viewer
+        || request.method().is_safe()
+        || query.any(|(name, value)| name == "dry_run" && value == "true");
+    request.extensions_mut().insert(Actor { name: caller.name.clone(), digest: Some(claim.digest.clone()) });
+    request.extensions_mut().insert(caller.role);
+    request.extensions_mut().insert(caller.clone());
     let response = next.run(request).await;
-    let is_stream = response.headers().get(header::CONTENT_TYPE).is_some_and(|it| it == "text/event-stream");
-    let Some(digest) = digest.filter(|_| is_stream) else { return Ok(response) };
-    let revoked = async move {
-        loop {
-            let since = Instant::now();
-            sleep(RECHECK_STREAM).await;
-            if named.find(&digest, since).await.is_err() {
-                break;
-            }
-        }
-    };
-    Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(revoked))))
+    if response.headers().get(header::CONTENT_TYPE).is_some_and(|it| it == "text/event-stream") {
+        return Ok(response.map(|body| gate.guard(body, claim, caller)));
+    }
+    if only_reads && response.status().is_success() && !claim.is_on_health {
+        gate.controller.await_witness().await?;
+    }
+    // The log has judged a change that was made, or may have been, and its client must be told so.
+    if only_reads || response.status().is_client_error() {
+        gate.confirm(&claim, &caller, arrived_at).await?;
+    }
+    Ok(response)
 }
 
 /// A route that changes something and is not named here needs an admin.

@@ -29,6 +29,7 @@ use floodwall_config::Config;
 use floodwall_controller::Handle;
 use floodwall_model::Plan;
 use floodwall_node::Monitor;
+use floodwall_node::http::Scrapers;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, PartialSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -41,6 +42,7 @@ use self::traffic::Traffic;
 #[derive(Clone)]
 pub struct Api {
     controller: Handle,
+    gate: auth::Gate,
     traffic: Arc<Traffic>,
     attacks: Arc<floodwall_attacks::Attacks>,
     /// The files that this controller started from.
@@ -64,6 +66,7 @@ impl Api {
     pub fn new(controller: Handle, attacks: Arc<floodwall_attacks::Attacks>, config: Config) -> Self {
         Self {
             attacks,
+            gate: auth::Gate::new(controller.clone()),
             traffic: Traffic::new(controller.clone()),
             controller,
             config: config.into(),
@@ -71,6 +74,11 @@ impl Api {
             plan_lane: memory::Lane::default(),
             history_lane: memory::Lane::default(),
         }
+    }
+
+    /// Who may read this controller's `/metrics`.
+    pub fn scrapers(&self) -> impl Scrapers + use<> {
+        self.gate.clone()
     }
 
     /// Everything under `/api/v1`. Only the OpenAPI document needs no token.
@@ -87,10 +95,7 @@ impl Api {
             .route_layer(middleware::from_fn_with_state(memory::Budgets::default(), memory::bound))
             .route_layer(middleware::from_fn_with_state(document.clone(), parameters::refuse_unknown))
             .route_layer(middleware::from_fn_with_state(self.clone(), confine::confine))
-            .route_layer(middleware::from_fn_with_state(
-                auth::NamedTokens::new(self.controller.clone()),
-                auth::authorize,
-            ))
+            .route_layer(middleware::from_fn_with_state(self.gate.clone(), auth::authorize))
             .route_layer(middleware::from_fn_with_state(metrics::Metrics::register(monitor), metrics::record))
             .route("/api/v1/openapi.json", get(Json(document)))
             .route("/api/{*unknown}", any(|| async { Error::NotFound("the API has no such path".into()) }))

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use floodwall_config::{Config, Node};
 use floodwall_controller::{Base, Files, FolderTokens, Handle, PackedTexts};
 use floodwall_model::Role;
-use floodwall_node::http;
+use floodwall_node::{Tokens, http};
 use floodwall_process as process;
 use nix::sys::signal::Signal;
 
@@ -43,10 +43,17 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
     .await?;
     let env = floodwall_convert::attach(env);
     let monitor = env.monitor.clone();
-    let serve_http = |routes| {
-        let (address, monitor) = (node.http_listen(), monitor.clone());
-        async move { http::serve(address, &credentials, monitor, routes).await }
+    let digests = match config.secrets().token_digests(node.role) {
+        // Only their metrics need a token, and the controllers tell them those in force.
+        Err(_) if matches!(node.role, Role::Collector | Role::Aggregator) => Vec::new(),
+        digests => digests?,
     };
+    let tokens = env.tokens.clone();
+    let own_tokens = unless_revoked(digests, note_revoked(config, node, BTreeSet::new()));
+    tokens.learn(&own_tokens);
+    tokio::spawn(keep_revoked(config.clone(), node.clone(), tokens.clone(), own_tokens.replaces.len()));
+    let address = node.http_listen();
+    let serve_http = |routes| http::serve(address, &credentials, monitor.clone(), tokens.clone(), routes);
     match node.role {
         Role::Collector => {
             let address = node.flows_listen().context("a collector needs a flows_port")?;
@@ -81,8 +88,7 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
                 }
                 None => {}
             }
-            let (tokens, replaces) = tokens(config, node)?;
-            controller.offer_tokens(FolderTokens { digests: tokens.digests().cloned().collect(), replaces });
+            controller.offer_tokens(own_tokens);
             tokio::spawn(note_base(config.clone(), controller.clone(), texts));
             tokio::spawn(floodwall_controller::keep_balanced(controller.clone()));
             let atlas = floodwall_attacks::Atlas::new(config.geoip_paths());
@@ -97,37 +103,53 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
                 &monitor,
                 floodwall_api::routes::rule::for_hooks,
             )?;
+            let scrapers = api.scrapers();
             let routes = api.router(&monitor).merge(floodwall_dashboard::router());
-            process::apart(serve_http(routes)).await??;
+            process::apart(
+                async move { http::serve(address, &credentials, monitor, scrapers, routes).await },
+            )
+            .await??;
             // As a task it shares a thread with the connection that wakes it. Here it would have its own.
             Err(tokio::spawn(run).await?.into())
         }
 
         Role::Enforcer => {
             let (edge, run) = floodwall_enforcer::start(env, node.edge.clone().unwrap_or_default()).await?;
-            let tokens = tokens(config, node)?.0.with_own(&config.secrets().edge_token(node)?);
-            serve_http(tokens.protect(edge.routes())).await?;
+            tokens.add_own(&config.secrets().edge_token(node)?);
+            serve_http(http::protect(edge.routes(), tokens.clone())).await?;
             // The runtime polls its sockets once more each time that it wakes a future which is not a task.
             match tokio::spawn(run).await? {}
         }
     }
 }
 
-/// The folder's tokens, and the digests of those that they replaced.
-fn tokens(config: &Config, node: &Node) -> Result<(http::Tokens, BTreeSet<String>)> {
-    let (mut operator, mut read_only) = config.secrets().token_digests(node.role)?;
-    let (revoked, noted) = config.secrets().revoked_tokens(&config.data_dir(&node.name));
-    if let Err(error) = noted {
-        tracing::warn!("an older bundle could bring a revoked token back: {error}");
-    }
-    read_only.retain(|digest| !revoked.contains(digest));
-    if revoked.contains(&operator) {
+/// The bundle's tokens, or none if they are among the revoked.
+fn unless_revoked(mut digests: Vec<String>, revoked: BTreeSet<String>) -> FolderTokens {
+    if let Some(first) = digests.iter().position(|digest| revoked.contains(digest)) {
         tracing::error!(
             "this folder's tokens have been revoked, and are refused; copy the newest bundle, or run `floodwall token DIR --renew`"
         );
-        (operator, read_only) = Default::default();
+        digests.truncate(first);
     }
-    Ok((http::Tokens::from_digests(operator, read_only), revoked))
+    FolderTokens { digests, replaces: revoked }
+}
+
+/// Returns the digests of all tokens that the node has ever known to be revoked.
+fn note_revoked(config: &Config, node: &Node, news: BTreeSet<String>) -> BTreeSet<String> {
+    let (revoked, noted) = config.secrets().revoked_tokens(&config.data_dir(&node.name), news);
+    if let Err(error) = noted {
+        tracing::warn!("an older bundle could bring a revoked token back: {error}");
+    }
+    revoked
+}
+
+/// Notes each revocation that the controllers tell of.
+async fn keep_revoked(config: Config, node: Node, tokens: Tokens, mut noted: usize) {
+    loop {
+        let (news, config, node) = (tokens.revoked_beyond(noted).await, config.clone(), node.clone());
+        noted = news.len();
+        drop(tokio::task::spawn_blocking(move || note_revoked(&config, &node, news)).await);
+    }
 }
 
 fn files(config: &Config) -> Result<Files> {

@@ -220,6 +220,31 @@ fn a_tokens_terms_are_checked_and_outlive_the_leader_and_its_end_closes_its_stre
 }
 
 #[test]
+fn metrics_need_a_token_that_is_no_customers_unless_they_are_asked_for_on_the_nodes_own_machine() {
+    let cluster = start();
+    let [operator, named, customer] = [
+        cluster.token.clone(),
+        add_token(&cluster, "scraper --role viewer"),
+        add_token(&cluster, "portal --customer acme"),
+    ]
+    .map(|token| format!("-HAuthorization: Bearer {token}"));
+    let proxied = "-HX-Forwarded-For: 192.0.2.1";
+    let is_shown = |node: &str, options: &[&str]| {
+        let url = format!("{}/metrics", cluster.node(node).http);
+        let page = Command::new("curl").args(["-s", "--noproxy", "*", &url]).args(options).output().unwrap();
+        String::from_utf8_lossy(&page.stdout).contains("# TYPE")
+    };
+    for node in [SERVER, "collector-0", "aggregator-0-0", "enforcer-0"] {
+        assert!(is_shown(node, &[]) && is_shown(node, &[proxied, &operator]), "{node}");
+        for options in [&[proxied][..], &["--http1.0"], &[proxied, &customer]] {
+            assert!(!is_shown(node, options), "{node} {options:?}");
+        }
+    }
+    eventually("a named token to read them", || is_shown(SERVER, &[proxied, &named]).then_some(()));
+    eventually("a customer to be refused", || (!is_shown(SERVER, &[&customer])).then_some(()));
+}
+
+#[test]
 fn the_manuals_nginx_signs_users_in_by_their_groups() {
     let (mut cluster, ports) = (start(), Ports::reserve(1));
     let token = add_token(&cluster, "sso --role admin --group noc=responder --group isp-*=customer:*");

@@ -141,6 +141,7 @@ impl World {
                 disk: Disk::new(Arc::new(mount)),
                 rng,
                 monitor,
+                tokens: Default::default(),
             }
         })
     }

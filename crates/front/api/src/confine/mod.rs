@@ -35,7 +35,7 @@ fn not_found() -> Error {
     Error::NotFound("there is no such thing".into())
 }
 
-fn closed() -> Error {
+pub(crate) fn closed() -> Error {
     Error::Forbidden("this token is limited to one customer's traffic and attacks".into())
 }
 

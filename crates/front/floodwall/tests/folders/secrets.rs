@@ -186,3 +186,101 @@ fn the_command_line_does_not_trust_a_controller_whose_key_has_been_replaced() {
     let said = String::from_utf8(cluster.command(&["rules"]).stderr).unwrap();
     assert!(said.contains("certificate"), "the token was sent to a revoked key: {said}");
 }
+
+fn await_status(cluster: &Cluster, node: &str, path: &str, status: u16) {
+    eventually(&format!("{status} for {path}"), || (cluster.get(node, path).0 == status).then_some(()));
+}
+
+#[test]
+fn a_renewal_ends_the_old_token_and_its_stream_at_nodes_that_have_not_restarted() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    let stream = ureq::get(format!("{}/api/v1/live?topics=rules", cluster.node("controller-1").http));
+    let stream = stream.header("Authorization", format!("Bearer {}", cluster.token));
+    let stream = stream.config().proxy(None).build().call().unwrap().into_body().into_reader();
+    let renewed = cluster.succeed(&["token", "--renew"]).trim().to_owned();
+    cluster.restart("controller-0");
+    await_status(&cluster, "controller-1", "/api/v1/whoami", 401);
+    let old = std::mem::replace(&mut cluster.token, renewed);
+    assert_eq!(ask(&cluster, "POST", "rules", json!({ "target": "198.18.0.66" })).0, 200);
+    BufReader::new(stream).lines().for_each(|line| assert!(!line.unwrap().contains("198.18.0.66")));
+    await_status(&cluster, "enforcer-0", "/api/v1/filters", 200);
+    cluster.token = old;
+    assert_eq!(cluster.get("enforcer-0", "/api/v1/filters").0, 401);
+}
+
+/// Sends a request's head, and waits until the controller has accepted its token. The result sends the body, and gives the status.
+fn begin(cluster: &Cluster, token: &str, path: &str, body: Value) -> Option<impl FnOnce() -> String + use<>> {
+    let (address, body) = (&cluster.node("controller-1").http["http://".len()..], body.to_string());
+    let mut socket = TcpStream::connect(address).unwrap();
+    let mut lines = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
+    let mut status =
+        move || lines.find_map(|it| Some(it.strip_prefix("HTTP/1.1 ")?[..3].to_owned())).unwrap();
+    let headers =
+        format!("Authorization: Bearer {token}\r\nExpect: 100-continue\r\nContent-Length: {}", body.len());
+    write!(socket, "POST /api/v1/{path} HTTP/1.1\r\nHost: x\r\n{headers}\r\n\r\n").unwrap();
+    (status() == "100").then_some(move || {
+        socket.write_all(body.as_bytes()).unwrap();
+        status()
+    })
+}
+
+#[test]
+fn a_request_whose_token_ends_while_it_is_under_way_neither_reads_nor_changes() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    let files = json!({ "customers": Spec::default().customers, "based_on": 1 });
+    let begin_all = |token: &str| {
+        let requests = [
+            ("tokens", json!({ "name": "late", "role": "admin" })),
+            ("windows/latest/counts", json!({ "targets": ["198.18.0.7"] })),
+            ("reload?dry_run=true", files.clone()),
+        ];
+        requests
+            .into_iter()
+            .map(|(path, body)| begin(&cluster, token.trim(), path, body))
+            .collect::<Option<Vec<_>>>()
+    };
+    let add =
+        |name: &str, time: &str| cluster.succeed(&["token", "add", name, "--role", "admin", "--for", time]);
+    let mut under_way = eventually("a start", || begin_all(&cluster.token));
+    let revoked = add("revoked", "1d");
+    under_way.extend(eventually("a start", || begin_all(&revoked)));
+    // A slow machine needs a longer life for the requests to begin in.
+    let mut lives = (2..).map(|seconds| add(&format!("brief-{seconds}"), &format!("{seconds}s")));
+    let (requests, brief) = lives.find_map(|token| Some((begin_all(&token)?, token))).unwrap();
+    under_way.extend(requests);
+
+    cluster.succeed(&["token", "revoke", "revoked"]);
+    cluster.succeed(&["token", "--renew"]);
+    cluster.restart("controller-0");
+    await_status(&cluster, "controller-1", "/api/v1/whoami", 401);
+    cluster.token = brief.trim().into();
+    await_status(&cluster, "controller-1", "/api/v1/whoami", 401);
+    let statuses = Vec::from_iter(under_way.into_iter().map(|finish| finish()));
+    assert!(statuses.iter().all(|it| ["401", "503"].contains(&&**it)), "{statuses:?}");
+    assert!(!cluster.succeed(&["token", "list"]).contains("late"));
+}
+
+#[test]
+fn an_old_copy_of_a_controllers_machine_shows_a_renewed_token_nothing_with_no_leader() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    let folders = [cluster.dir().join("secrets"), cluster.node("controller-1").data_dir.clone()];
+    cluster.kill("controller-1");
+    let copies = folders.each_ref().map(|folder| copy_of(folder));
+    cluster.succeed(&["token", "--renew"]);
+    cluster.start_all();
+    let noted = cluster.node("aggregator-0-0").data_dir.join("revoked-tokens");
+    eventually("a replica to hear of it", || noted.exists().then_some(()));
+    for node in [cluster.with_role("controller"), cluster.with_role("aggregator")].concat() {
+        cluster.kill(&node.name);
+    }
+    for (folder, copy) in folders.iter().zip(&copies) {
+        fs::remove_dir_all(folder).and_then(|()| fs::rename(copy.path(), folder)).unwrap();
+    }
+
+    cluster.restart("controller-1");
+    await_status(&cluster, "controller-1", "/api/v1/whoami", 200);
+    assert_eq!(cluster.get("controller-1", "/api/v1/attacks").0, 503, "alone, it answers only for health");
+    cluster.restart("aggregator-0-0");
+    await_status(&cluster, "controller-1", "/api/v1/whoami", 503);
+    assert_eq!(cluster.get("controller-1", "/api/v1/attacks").0, 503);
+}
