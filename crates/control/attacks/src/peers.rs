@@ -126,7 +126,10 @@ impl Attacks {
 
     /// The id of the record that a rule or an alert adds to now. It is another for each owner of its target.
     pub fn record_of(&self, rule: &Rule) -> floodwall_model::RuleId {
-        self.recorder().going_on(rule).unwrap_or_else(|| rule.id().clone())
+        let recorded = self.recorder().going_on(rule);
+        recorded.unwrap_or_else(|| {
+            self.controller.peek(|ledger| ledger.attacks().of(rule).map_or(rule.id(), |it| &it.id).clone())
+        })
     }
 
     /// An attack's busiest second, from this controller's record alone, so that no peer is waited for.

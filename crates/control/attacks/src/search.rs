@@ -25,6 +25,8 @@ pub struct Search {
     /// Only those whose [`Head::key`] is less.
     pub before: Option<(Time, RuleId)>,
     pub customer: Option<String>,
+    /// Only those that have nothing from before this second.
+    pub held_from: Epoch,
     pub incident: Option<RuleId>,
     /// Only those whose [`Head::first_second`] is this or later.
     pub since: Option<Epoch>,
@@ -33,6 +35,13 @@ pub struct Search {
     /// As for [`is_found_by`].
     pub text: String,
     pub limit: usize,
+}
+
+impl Head {
+    /// Whether it has nothing from before a second. Behind late export it can end before it is detected.
+    pub fn is_all_from(&self, second: Epoch) -> bool {
+        self.first_second() >= second && self.ended_at.is_none_or(|at| at.epoch() >= second)
+    }
 }
 
 impl Search {
@@ -58,6 +67,7 @@ impl Search {
             && self.from.zip(head.ended_at).is_none_or(|(from, ended_at)| ended_at >= from)
             && self.to.is_none_or(|to| head.first_second() < to)
             && self.customer.as_ref().is_none_or(|customer| head.customer == *customer)
+            && head.is_all_from(self.held_from)
             && self.since.is_none_or(|since| head.first_second() >= since)
             && (self.incident.is_none() || self.incident == head.gist.incident)
             && self.within.is_none_or(|within| within.contains(&head.target) || head.target.contains(&within))

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodwall_model::{Privilege, Time};
+use floodwall_model::{Epoch, Privilege, Time};
 use floodwall_wire::link::FolderTokens;
 use serde::{Deserialize, Serialize};
 
@@ -96,6 +96,8 @@ pub struct Access {
     revoked: BTreeSet<String>,
     /// The digests of the folder's tokens. Like named ones, they are valid only while they are listed.
     pub(crate) folder: Vec<String>,
+    /// The customers' names that may have been somebody else's, each with the second from which it has not.
+    reused: Arc<BTreeMap<String, Epoch>>,
 }
 
 impl Access {
@@ -149,6 +151,35 @@ impl Access {
         self.tokens.remove(&digest);
         self.revoked.insert(digest);
         Ok(())
+    }
+
+    /// Ends whatever was granted under names that now go to new customers. Returns the words for the audit log.
+    pub(crate) fn give_names(&mut self, names: BTreeMap<String, Epoch>) -> Vec<String> {
+        let mut ended = Vec::new();
+        self.tokens.retain(|digest, Token { name, terms, .. }| {
+            for (group, grant) in &mut terms.groups {
+                if grant.strip_prefix("customer:").is_some_and(|it| it != "*" && names.contains_key(it)) {
+                    ended.push(format!("{name} (only its group {group}={grant})"));
+                    // The group stays, since a token with none is no proxy's and has its whole role.
+                    grant.insert_str(0, "former-");
+                }
+            }
+            let Some(customer) = terms.customer.as_ref().filter(|it| names.contains_key(*it)) else {
+                return true;
+            };
+            ended.push(format!("{name} (only {customer})"));
+            self.revoked.insert(digest.clone());
+            false
+        });
+        for (name, since) in names.into_iter().filter(|(_, since)| *since > 0) {
+            Arc::make_mut(&mut self.reused).insert(name, since);
+        }
+        ended
+    }
+
+    /// Before this second, a name may have been another customer's.
+    pub fn reused_from(&self, customer: &str) -> Epoch {
+        self.reused.get(customer).copied().unwrap_or(0)
     }
 
     /// Whether these are the first tokens of the folder, or a renewal of those that are listed.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use floodwall_consensus::Unavailable;
-use floodwall_model::Place;
+use floodwall_model::{Epoch, Place};
 use floodwall_rules::{Command, Rule};
 
 use crate::files::Draft;
@@ -78,6 +78,12 @@ impl Handle {
             Some(own) => own.digests.clone(),
             None => access.folder.clone(),
         })
+    }
+
+    /// The second from which a name has been no other customer's than its latest.
+    pub fn has_had_name(&self, customer: &str) -> Epoch {
+        let state = self.0.state.borrow();
+        state.access.reused_from(customer).max(state.registry.tenure().began())
     }
 
     pub async fn add_token(&self, deed: Deed, token: Token) -> Result<(), Error> {

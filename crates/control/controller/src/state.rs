@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use floodwall_consensus::Machine;
-use floodwall_model::{Lineage, NodeName, Place, Plans, Role, Time};
+use floodwall_model::{Lineage, NodeName, Place, Plan, Plans, Role, Time};
 use floodwall_rules::{Command, Ledger, Origin, Refusal, Rule};
 use floodwall_wire::link::{FolderTokens, Seen};
 use floodwall_wire::rules::Reached;
@@ -79,6 +79,7 @@ impl Machine for State {
     fn apply(&mut self, Proposal { at, change }: Proposal) -> Outcome {
         let before = self.registry.meaning;
         let room = self.registry.newest().map(|plan| (plan.policy.budget, plan.policy.trusted.len()));
+        let earlier = self.registry.newest().cloned();
         let mut outcome = Outcome::Nothing;
         match change {
             Change::Rules(commands) => outcome = self.command(&commands, at),
@@ -100,6 +101,9 @@ impl Machine for State {
                         .record(Deed::new(&files_of(&controller), "renew-tokens", "operator, read-only"), at);
                 }
             }
+        }
+        if let Some(earlier) = earlier.filter(|_| self.registry.meaning != before) {
+            self.give_names(&earlier, at);
         }
         if let Some(plan) = self.registry.newest().filter(|_| self.registry.meaning != before) {
             self.ledger.apply_plan(plan, at);
@@ -140,6 +144,19 @@ impl State {
                 || (1..first).contains(&seen.first_plan)
                 || seen.rules > rules
                 || seen.changes > changes
+        }
+    }
+
+    /// Parts the newest plan's new customers from any who had their names before.
+    fn give_names(&mut self, earlier: &Plan, at: Time) {
+        let Some(newest) = self.registry.newest() else { return };
+        let mut names = self.registry.tenure.newcomers(earlier, newest);
+        // Minutes and records outlive a restore, which forgets whose they were.
+        names.values_mut().for_each(|since| *since = self.restored_at.map_or(0, Time::epoch).max(*since));
+        let by = Actor { name: "the controllers".into(), digest: None };
+        for token in self.access.give_names(names) {
+            let comment = "its customer's name has gone to a new customer".into();
+            self.access.record(Deed { comment, ..Deed::new(&by, "revoke-token", token) }, at);
         }
     }
 

@@ -3,11 +3,11 @@
 //! A saved minute holds nothing both of an idle row and of one that did not exist, and only the first is a zero. Earlier
 //! plans' files are too large to keep for as long as minutes are, so the rows that each plan added and removed are noted.
 
-use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use floodwall_model::{Epoch, Plan, RowsPrint};
+use floodwall_model::{Epoch, Plan, RowsPrint, newcomers};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,12 @@ fn only_in(one: &Plan, other: &Plan) -> Rows {
         .collect()
 }
 
+impl Change {
+    fn between(before: &Plan, after: &Plan) -> Self {
+        Self { from: after.from, added: only_in(after, before), removed: only_in(before, after) }
+    }
+}
+
 impl Tenure {
     pub(crate) fn begin(&mut self, at: Epoch) {
         self.began = at - at.rem_euclid(60);
@@ -66,13 +72,32 @@ impl Tenure {
         if rows_of(before).eq(rows_of(after)) {
             return;
         }
-        let (added, removed) = (only_in(after, before), only_in(before, after));
-        self.changes.push_back(Arc::new(Change { from: after.from, added, removed }));
+        self.changes.push_back(Change::between(before, after).into());
         let size = |change: &Arc<Change>| change.added.len() + change.removed.len();
         let mut rows: usize = self.changes.iter().map(size).sum();
         while let Some(oldest) = self.changes.pop_front_if(|_| rows > MOST_ROWS) {
             (rows, self.known_from) = (rows - size(&oldest), self.known_from.max(oldest.from));
         }
+    }
+
+    /// The names that a plan, which has been noted, gives to new customers. Each has the second from which it is known to
+    /// have been nobody else's.
+    pub(crate) fn newcomers(&self, before: &Plan, after: &Plan) -> BTreeMap<String, Epoch> {
+        if rows_of(before).eq(rows_of(after)) {
+            return BTreeMap::new();
+        }
+        // Its change is the last, unless that was too large to keep.
+        let change = self.changes.back().cloned().unwrap_or_else(|| Change::between(before, after).into());
+        let mut rows = HashMap::<_, usize>::from_iter(change.added.iter().map(|(name, _)| (&**name, 0)));
+        rows_of(after).for_each(|(name, _)| rows.get_mut(name).into_iter().for_each(|count| *count += 1));
+        let names = newcomers(&change.added, &change.removed, |name| rows[name]).into_iter();
+        let mut found = BTreeMap::from_iter(names.map(|name| (name.to_owned(), self.known_from)));
+        for change in &self.changes {
+            for (name, _) in &change.removed {
+                found.get_mut(name).into_iter().for_each(|since| *since = change.from.max(*since));
+            }
+        }
+        found
     }
 
     pub fn known_from(&self) -> Epoch {

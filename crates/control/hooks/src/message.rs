@@ -234,7 +234,7 @@ fn facts(rule: &Rule) -> impl Iterator<Item = (&'static str, String)> {
 
 /// Such as `Router: ams-1 (70%), 10.0.0.2 (30%)`, with a line for each facet that has a heavy part.
 fn heaviest(rule: &Rule, facets: &[Facet]) -> Option<String> {
-    let description = rule.description.as_ref().filter(|it| it.samples > 0)?;
+    let description = rule.own_description().filter(|it| it.samples > 0)?;
     let lines = facets.iter().filter_map(|facet| {
         let parts =
             Vec::from_iter(description.facets.get(facet)?.heaviest.iter().take(NAMED_PARTS).map(|part| {

@@ -128,10 +128,11 @@ impl Ledger {
         self.restore_hooks(at);
     }
 
-    /// Brings the rules into line with a newly committed plan.
+    /// Brings the rules and alerts into line with a newly committed plan.
     pub fn apply_plan(&mut self, plan: &Plan, at: Time) {
         self.attacks.hand_over(at);
         self.review_sightings(plan, at);
+        self.reassign_alerts(plan, at);
         let enforcers = || plan.with_role(Role::Enforcer).map(|member| &member.name);
         if enforcers().ne(&self.enforcers) {
             (self.enforcers, self.installed_version) = (enforcers().cloned().collect(), 0);
@@ -151,7 +152,9 @@ impl Ledger {
                     let filter =
                         self.filter_at(rule.filter.step(), &permit, &rule.filter, &rule.origin, &rule.orders);
                     if filter != rule.filter || permit.row.customer != rule.customer {
-                        self.change(rule.target(), at, Change::Replanned, |rule| {
+                        let is_kept = permit.row.customer == rule.customer;
+                        let change = if is_kept { Change::Replanned } else { Change::Reassigned };
+                        self.change(rule.target(), at, change, |rule| {
                             rule.filter = filter;
                             rule.customer.clone_from(&permit.row.customer);
                         });

@@ -14,8 +14,10 @@ use serde::{Deserialize, Serialize};
 use crate::policy::Forbidden;
 use crate::{Description, Measure, Order, Sighting};
 
-/// A timeline keeps its first step and the latest ones, this many in all.
+/// A timeline keeps its first step, its last change of hands and the latest steps, this many in all.
 const TIMELINE_STEPS: usize = 32;
+/// This long after its commit, the largest plan has taken effect, and a description holds no earlier sample.
+const HANDOVER_MS: i64 = 60_000;
 
 /// A rule, or an alert: a flood that is reported and not blocked, whose filter is what would block it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,9 +192,22 @@ impl Rule {
     pub fn note(&mut self, at: Time, change: Change) {
         self.lifting.follow(&change);
         if self.timeline.len() == TIMELINE_STEPS {
-            self.timeline.remove(1);
+            let last_reassigned = self.timeline.iter().rposition(|step| step.change == Change::Reassigned);
+            self.timeline.remove(1 + usize::from(last_reassigned == Some(1)));
         }
         self.timeline.push(Step { at, change });
+    }
+
+    /// When a plan last gave it to another customer.
+    pub fn reassigned_at(&self) -> Option<Time> {
+        self.timeline.iter().rfind(|step| step.change == Change::Reassigned).map(|step| step.at)
+    }
+
+    /// Its description, unless that may be of what an earlier owner of its target got.
+    pub fn own_description(&self) -> Option<&Description> {
+        let is_own =
+            |it: &&Description| self.reassigned_at().is_none_or(|at| it.at.ms_since(at) > HANDOVER_MS);
+        self.description.as_deref().filter(is_own)
     }
 
     /// Moves the acknowledgement, and any step that was proposed before it, to the time of the commit.
@@ -317,6 +332,8 @@ pub enum Change {
     Refitted(Vec<Selector>),
     /// These orders have run out, or its row no longer accepts them.
     Expired(Vec<Measure>),
+    /// A new plan gave its target to another customer.
+    Reassigned,
 }
 
 impl fmt::Display for Change {
@@ -341,7 +358,7 @@ impl fmt::Display for Change {
                 write!(f, "narrowed to {}, since all else has been under its limits", names(*kept))
             }
             Self::TakenOver { by } => write!(f, "taken over by {by}"),
-            Self::Replanned => f.write_str("adjusted to a new configuration"),
+            Self::Replanned | Self::Reassigned => f.write_str("adjusted to a new configuration"),
             Self::Unblocked(why) => write!(f, "not blocked: {why}"),
             Self::DroppedBy(wider) => write!(f, "dropped by the rule on {wider}"),
             Self::Ended(by) => write!(f, "ended: {by}"),

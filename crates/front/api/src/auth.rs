@@ -75,12 +75,12 @@ impl Gate {
     fn look_up(&self, Claim { digest, method, headers, .. }: &Claim) -> Result<Caller, Error> {
         if let Some(place) = self.controller.folder_tokens().iter().position(|listed| listed == digest) {
             let (name, role) = (FOLDER_NAMES[place].into(), FolderTokens::PRIVILEGES[place]);
-            return Ok(Caller { name, role, customer: None });
+            return Ok(Caller::new(name, role, None));
         }
         let token = self.controller.access(|access| access.token(digest).cloned());
         match token.filter(|token| !token.has_expired(self.controller.now())).ok_or(Error::Unauthorized)? {
             Token { name, privilege, terms, .. } if terms.groups.is_empty() => {
-                Ok(Caller { name, role: privilege, customer: terms.customer })
+                Ok(Caller::new(name, privilege, terms.customer))
             }
             proxy => crate::proxy::caller(&proxy, method, headers),
         }
@@ -105,7 +105,11 @@ impl Gate {
             // The word may be later than `since`.
             self.catch_up(Instant::now()).await?;
         }
-        self.look_up(claim)
+        let caller = self.look_up(claim)?;
+        Ok(Caller {
+            since: caller.customer.as_ref().map_or(0, |name| self.controller.has_had_name(name)),
+            ..caller
+        })
     }
 
     async fn catch_up(&self, since: Instant) -> Result<(), Error> {

@@ -43,6 +43,7 @@ use self::traffic::Traffic;
 pub struct Api {
     controller: Handle,
     gate: auth::Gate,
+    turns: confine::Turns,
     traffic: Arc<Traffic>,
     attacks: Arc<floodwall_attacks::Attacks>,
     /// The files that this controller started from.
@@ -70,6 +71,7 @@ impl Api {
             traffic: Traffic::new(controller.clone()),
             controller,
             config: config.into(),
+            turns: confine::Turns::default(),
             live: Arc::default(),
             plan_lane: memory::Lane::default(),
             history_lane: memory::Lane::default(),

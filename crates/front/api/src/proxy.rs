@@ -82,8 +82,8 @@ pub(crate) fn caller(token: &Token, method: &Method, headers: &HeaderMap) -> Res
     }
     let name = format!("{user} via {}", token.name);
     match (role, customers.into_iter().at_most_one()) {
-        (Some(role), _) => Ok(Caller { name, role, customer: None }),
-        (_, Ok(Some(own))) => Ok(Caller { name, role: Privilege::Viewer, customer: Some(own.into()) }),
+        (Some(role), _) => Ok(Caller::new(name, role, None)),
+        (_, Ok(Some(own))) => Ok(Caller::new(name, Privilege::Viewer, Some(own.into()))),
         (_, Ok(None)) => Err(Error::Forbidden(format!("{user} is in no group that may sign in"))),
         (_, Err(_)) => Err(Error::Forbidden(format!("{user} is in the groups of several customers"))),
     }

@@ -6,6 +6,7 @@ pub mod summaries;
 
 use floodwall_config::rate::scaled;
 use floodwall_model::{Customers, Level, Mitigation, Time, Volume};
+use itertools::Itertools;
 use jiff::Timestamp;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
@@ -48,14 +49,31 @@ fn amounts(volume: Volume) -> String {
     format!("{}, {} packets", scaled(volume.bytes as f64, "B"), scaled(packets(volume), "").trim_end())
 }
 
-/// Leaves out the source networks that overlap another customer's row, from the matches too.
+/// A text's words in lower case, each with a space on both sides.
+fn in_words(text: &str) -> String {
+    format!(
+        " {} ",
+        text.to_lowercase().split(|c: char| !c.is_alphanumeric()).filter(|it| !it.is_empty()).join(" ")
+    )
+}
+
+/// Leaves out the source networks that overlap another customer's row, from the matches too, and the labels that could
+/// tell of another customer.
 pub(crate) fn hide_other_customers(record: &mut Record, customers: &Customers) {
     let customer = record.attack.rule.customer.clone();
     let may_show = |network: &str| {
         network.parse().is_ok_and(|network| crate::confine::is_no_others(network, &customer, customers))
     };
-    let Makeup { source_networks, described, .. } = &mut record.makeup;
+    let Makeup { source_networks, described, exporters, interfaces, .. } = &mut record.makeup;
+    let others = customers.rows().iter().map(|row| &*row.customer).filter(|name| *name != customer);
+    let others = Vec::from_iter(others.unique().map(in_words));
+    for share in exporters.iter_mut().chain(&mut *interfaces) {
+        let label = share.label.as_deref().map(in_words).unwrap_or_default();
+        share.label.take_if(|_| others.iter().any(|name| label.contains(name)));
+    }
     for hidden in source_networks.extract_if(.., |share| !may_show(&share.key)) {
+        // Any of the ports may be that customer's own.
+        interfaces.iter_mut().for_each(|port| port.label = None);
         if let Some((described, share)) = described.as_mut().zip(hidden.share) {
             *described.others.entry(Facet::SourceNetworks).or_default() += share;
         }

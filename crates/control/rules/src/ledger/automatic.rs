@@ -268,6 +268,23 @@ impl Ledger {
     pub(super) fn put_alert(&mut self, mut alert: Rule, kind: EventKind, at: Time) {
         let Origin::Alert(why) = alert.origin else { return };
         alert.note(at, self.dropping(&alert).map_or(Change::Unblocked(why), Change::DroppedBy));
+        self.store_alert(alert, kind, at);
+    }
+
+    /// An alert goes with its target, as a rule does. While no row has that, it stays the last owner's.
+    pub(super) fn reassign_alerts(&mut self, plan: &Plan, at: Time) {
+        let moved = self.alerts().filter_map(|alert| {
+            let row =
+                plan.customers.row_around(alert.target()).filter(|row| row.customer != alert.customer)?;
+            Some(Rule { customer: row.customer.clone(), ..Rule::clone(alert) })
+        });
+        for mut alert in Vec::from_iter(moved) {
+            alert.note(at, Change::Reassigned);
+            self.store_alert(alert, EventKind::Change, at);
+        }
+    }
+
+    fn store_alert(&mut self, alert: Rule, kind: EventKind, at: Time) {
         let alert = Arc::new(alert);
         self.journal.record(kind, at, &alert);
         self.follow(&alert, at);

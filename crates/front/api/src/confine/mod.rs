@@ -6,6 +6,8 @@
 
 mod open;
 mod sieve;
+mod tenant;
+mod turns;
 
 use axum::Json;
 use axum::body::{Body, Bytes};
@@ -13,12 +15,15 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::http::{StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use floodwall_model::Time;
 use futures_util::TryStreamExt;
 use serde_json::{Value, json};
 
 use self::open::Answer;
 use self::sieve::Sieve;
 pub(crate) use self::sieve::is_no_others;
+pub(crate) use self::tenant::{Tenant, is_behind_live};
+pub(crate) use self::turns::Turns;
 use crate::offload::offload;
 use crate::routes::access::Caller;
 use crate::{Api, Error};
@@ -46,35 +51,43 @@ pub(crate) async fn confine(
     next: Next,
 ) -> Result<Response, Error> {
     let caller = request.extensions().get::<Caller>().ok_or(Error::Unauthorized)?;
-    let Some(customer) = caller.customer.clone() else { return Ok(next.run(request).await) };
+    let Some(tenant) = caller.tenant() else { return Ok(next.run(request).await) };
     let route = route.as_str().trim_start_matches("/api/v1");
     let (is_narrowed, answer) = open::route(request.method(), route).ok_or_else(closed)?;
     if is_narrowed {
-        *request.uri_mut() = narrowed(request.uri(), &customer)?;
+        *request.uri_mut() = narrowed(request.uri(), &tenant.name)?;
+    }
+    let unavailable = || Error::Unavailable(UNAVAILABLE.into());
+    let _turn = api.turns.take(&tenant.name).await.ok_or_else(unavailable)?;
+    let now = api.controller.now().epoch();
+    // Until its plan takes effect, all that goes by a new customer's name is the former one's.
+    if now < tenant.since && route != "/whoami" {
+        return Err(unavailable());
     }
     let response = next.run(request).await;
     match (response.status(), answer) {
         (StatusCode::OK, Answer::Json(fields)) => {
-            let (plan, body) = (api.plan()?, axum::body::to_bytes(response.into_body(), usize::MAX).await);
+            let plans = api.controller.plans().ok_or_else(unavailable)?;
+            let body = axum::body::to_bytes(response.into_body(), usize::MAX).await;
             let sift = move || {
                 let value = serde_json::from_slice(&body.ok()?).ok()?;
-                Some(Json(Sieve { customer: &customer, plan: &plan, fields }.pass(value)?).into_response())
+                Some(Json(Sieve { tenant: &tenant, plans: &plans, now, fields }.pass(value)?).into_response())
             };
             offload(sift).await.ok_or_else(not_found)
         }
         (StatusCode::OK, Answer::Stream) => {
-            let sift = move |events| sift_events(&events, &customer, &api);
+            let sift = move |events| sift_events(&events, &tenant, &api);
             Ok(response.map(|body| Body::from_stream(body.into_data_stream().map_ok(sift))))
         }
         (StatusCode::OK, Answer::Page)
-            if is_narrowed || response.extensions().get() == Some(&Whose(customer)) =>
+            if is_narrowed || response.extensions().get() == Some(&Whose(tenant.name)) =>
         {
             Ok(([(header::CACHE_CONTROL, "no-store")], response).into_response())
         }
         (StatusCode::OK | StatusCode::NOT_FOUND, _) => Err(not_found()),
         // These speak only of the request itself.
         (StatusCode::BAD_REQUEST | StatusCode::PAYLOAD_TOO_LARGE, _) => Ok(response),
-        _ => Err(Error::Unavailable(UNAVAILABLE.into())),
+        _ => Err(unavailable()),
     }
 }
 
@@ -94,11 +107,13 @@ fn narrowed(uri: &Uri, customer: &str) -> Result<Uri, Error> {
 }
 
 /// Takes some whole events.
-fn sift_events(events: &Bytes, customer: &str, api: &Api) -> String {
+fn sift_events(events: &Bytes, tenant: &Tenant, api: &Api) -> String {
     let sift = |event: &str| {
         let (topic, data) = event.strip_prefix("event: ")?.split_once("\ndata: ")?;
-        let (mut data, plan): (Value, _) = (serde_json::from_str(data).ok()?, api.plan().ok()?);
-        let value = Sieve { customer, plan: &plan, fields: open::topic(topic)? }.pass(data["value"].take());
+        let (mut data, plans): (Value, _) = (serde_json::from_str(data).ok()?, api.controller.plans()?);
+        let now = Time(data["at"].as_i64()?).epoch();
+        let value =
+            Sieve { tenant, plans: &plans, now, fields: open::topic(topic)? }.pass(data["value"].take());
         let data = match data.get("error") {
             Some(_) => json!({ "at": data["at"], "error": UNAVAILABLE }),
             None => json!({ "at": data["at"], "value": value }),

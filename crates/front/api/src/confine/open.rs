@@ -23,8 +23,7 @@ const RULE: &str = "id target customer direction top_sources incident mitigation
     rate_limit_bps state simulated lifted origin dropped_by level crossed crossed_limit measured measured_load \
     detected_at acknowledged_at installed_at ended_at suppressed_until";
 const LIVE: &str = "live attack_id limit seen seen_complete dropping dropping_complete offered offered_at_most load \
-    load_at_most load_limit load_limit_name dropped quiet_seconds hold_seconds edges_installed edges_unreachable \
-    edges_total";
+    load_at_most load_limit load_limit_name dropped quiet_seconds hold_seconds";
 const TOTALS: &str = "totals peak peak_at_most volume volume_at_most dropped dropped_complete flood_from flood_seconds \
     flood_seconds_at_most complete answers from until rule_id stopped";
 const STORY: &str = "span_end timeline at what changes_filter classes source_asns source_countries source_networks \
@@ -38,7 +37,14 @@ const SUMS: &str = "incidents matching id customer first_target target incident 
 /// The fields whose own keys are data, and which pass whole.
 pub(super) const TABLES: [&str; 2] = ["limits", "outcomes"];
 /// What a rule keeps of the flood that an earlier owner of its target got.
-pub(super) const OF_FIRST_OWNER: Fields = &[STORY, "measured measured_load dropped top_sources incident"];
+pub(super) const OF_FIRST_OWNER: Fields = &[
+    STORY,
+    "measured measured_load crossed crossed_limit level collateral separable top_sources incident tcp_flags",
+];
+/// The live figures that are of a second which has passed.
+pub(super) const MEASURED: Fields = &[
+    "seen seen_complete dropping dropping_complete offered offered_at_most load load_at_most load_limit load_limit_name",
+];
 
 /// Whether a route is narrowed by its `customer` parameter, and what it answers.
 pub(super) fn route(method: &Method, route: &str) -> Option<(bool, Answer)> {

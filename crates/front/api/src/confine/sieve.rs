@@ -1,10 +1,11 @@
 //! Takes out of an answer whatever a customer may not see. A list that is withheld is empty, and any other field is null.
 
-use floodwall_model::{Customers, Plan};
+use floodwall_model::{Customers, Epoch, Plans, Time};
 use ipnet::IpNet;
 use serde_json::{Map, Value};
 
-use super::open::{Fields, OF_FIRST_OWNER, TABLES};
+use super::open::{Fields, MEASURED, OF_FIRST_OWNER, TABLES};
+use super::{Tenant, is_behind_live};
 
 const WITHHELD: &str = "(withheld)";
 /// The texts that can name a flood's sources, which may be other customers.
@@ -14,8 +15,10 @@ const PLAIN_STEPS: [&str; 3] = ["detected", "acknowledged", "installed at every 
 
 #[derive(Clone, Copy)]
 pub(super) struct Sieve<'a> {
-    pub(super) customer: &'a str,
-    pub(super) plan: &'a Plan,
+    pub(super) tenant: &'a Tenant,
+    pub(super) plans: &'a Plans,
+    /// The second in which work on the answer began.
+    pub(super) now: Epoch,
     pub(super) fields: Fields,
 }
 
@@ -36,6 +39,10 @@ fn withheld(value: &Value) -> Value {
     if value.is_array() { Value::Array(Vec::new()) } else { Value::Null }
 }
 
+fn withhold(object: &mut Map<String, Value>, is_meant: impl Fn(&str) -> bool) {
+    object.iter_mut().filter(|(name, _)| is_meant(name)).for_each(|(_, value)| *value = withheld(value));
+}
+
 impl Sieve<'_> {
     /// `None` if none of it is the customer's.
     pub(super) fn pass(self, value: Value) -> Option<Value> {
@@ -47,7 +54,7 @@ impl Sieve<'_> {
     }
 
     fn pass_object(self, mut object: Map<String, Value>) -> Option<Value> {
-        if object.get("customer").is_some_and(|name| name != self.customer) {
+        if object.get("customer").is_some_and(|name| *name != *self.tenant.name) {
             return None;
         }
         if object.get("what").is_some_and(|what| PLAIN_STEPS.iter().all(|plain| what != plain)) {
@@ -57,20 +64,46 @@ impl Sieve<'_> {
         if object.contains_key("total") && object.contains_key("epoch") {
             object["total"] = object.get("covered").cloned().unwrap_or_default();
         }
-        if object.contains_key("live") && has(self.fields, "live") {
-            // A rule can outlive its target's owner. Once it has ended, only its records say what was whose.
-            if object["live"].get("attack_id")? != object.get("id")? {
-                object["live"]["dropped"] = Value::Null;
-                let earlier =
-                    object.iter_mut().filter(|(name, _)| has(OF_FIRST_OWNER, name) || *name == "tcp_flags");
-                earlier.for_each(|(_, value)| *value = withheld(value));
+        // A history's step, which has `seconds`, holds only the minutes that are the customer's.
+        let is_period = has(self.fields, "covered") && !object.contains_key("seconds");
+        if is_period && object.get("epoch").and_then(Value::as_i64).is_some_and(|it| it < self.tenant.since) {
+            if object.contains_key("total") {
+                return None;
             }
+            withhold(&mut object, |name| name != "epoch");
+            // In a series, that makes it a gap.
+            object.extend([("rows".into(), Value::Null), ("exact".into(), false.into())]);
+        }
+        if object.contains_key("live") && has(self.fields, "live") {
+            self.part_from_earlier_owners(&mut object)?;
         }
         let fields = object.into_iter().map(|(name, value)| {
             let value = self.pass_field(&name, value);
             (name, value)
         });
         Some(Value::Object(fields.collect()))
+    }
+
+    /// A rule or an alert can outlive its target's owner, and has the next one's name from when that plan is committed.
+    /// Once it has ended, only its records say what was whose.
+    fn part_from_earlier_owners(self, rule: &mut Map<String, Value>) -> Option<()> {
+        let held = self.tenant.has_held(rule.get("target")?.as_str()?.parse().ok()?, self.plans, self.now)?;
+        let handover = rule["live"].get("attack_id")?.as_str()?.split_once('.');
+        let held = handover.map_or(Ok(held), |(_, second)| second.parse()).ok()?.max(held);
+        let detected_in = Time(rule.get("detected_at")?.as_i64()?).epoch();
+        let is_inherited = handover.is_some() || detected_in < held;
+        let is_lately = !is_behind_live(if is_inherited { held.max(detected_in) } else { held }, self.now);
+        withhold(rule["live"].as_object_mut()?, |name| {
+            (is_inherited && name == "dropped") || (is_lately && has(MEASURED, name))
+        });
+        if is_inherited {
+            withhold(rule, |name| has(OF_FIRST_OWNER, name));
+            for name in ["detected_at", "acknowledged_at", "installed_at"] {
+                let at = rule.get(name).and_then(Value::as_i64);
+                rule.insert(name.into(), at.map(|at| at.max(Time::start_of(held).0)).into());
+            }
+        }
+        Some(())
     }
 
     fn pass_field(self, name: &str, value: Value) -> Value {
@@ -96,50 +129,80 @@ impl Sieve<'_> {
 
     fn is_anothers(self, word: &str) -> bool {
         let network = floodwall_config::parse_network(word);
-        network.is_ok_and(|network| !is_no_others(network, self.customer, &self.plan.customers))
+        network.is_ok_and(|network| {
+            !is_no_others(network, &self.tenant.name, &self.plans.at(self.now).customers)
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use floodwall_config::{SourceFile, parse_customers};
+    use floodwall_model::Plan;
     use serde_json::json;
 
     use super::*;
 
-    fn rule_for_acme(rule: Value) -> Option<Value> {
-        let text = "customer,prefix\nacme,10.0.0.0/16\nbolt,10.0.9.0/24".into();
-        let customers =
-            parse_customers(&SourceFile { path: "c.csv".into(), text }, &Default::default()).unwrap();
-        let plan = Plan {
-            version: 1,
-            from: 0,
-            customers,
-            shards: 1,
-            members: Vec::new(),
-            policy: Default::default(),
+    /// In second 100, acme gets a /16 from bolt.
+    fn for_acme(topic: &str, since: Epoch, now: Epoch, value: Value) -> Option<Value> {
+        let plan = |version, from, owner| {
+            let text = format!("customer,prefix\n{owner},10.0.0.0/16\nbolt,10.0.9.0/24");
+            let customers =
+                parse_customers(&SourceFile { path: "c.csv".into(), text }, &Default::default()).unwrap();
+            Plan { version, from, customers, shards: 1, members: Vec::new(), policy: Default::default() }
+                .into()
         };
-        Sieve { customer: "acme", plan: &plan, fields: super::super::open::topic("rule").unwrap() }.pass(rule)
+        let mut plans = Plans::new(plan(1, 0, "bolt"));
+        plans.push(plan(2, 100, "acme"));
+        let (tenant, fields) =
+            (&Tenant { name: "acme".into(), since }, super::super::open::topic(topic).unwrap());
+        Sieve { tenant, plans: &plans, now, fields }.pass(value)
     }
 
     #[test]
     fn a_field_that_nobody_has_opened_is_withheld_and_so_is_another_customers_network() {
-        let rule = |new, except, text| json!({"id": "r", "live": {"attack_id": "r", "new": new}, "except": except, "matches_text": text});
+        let rule = |new, except, text| json!({"id": "r", "target": "10.0.0.0/16", "detected_at": 150_000, "live": {"attack_id": "r", "new": new}, "except": except, "matches_text": text});
         assert_eq!(
-            rule_for_acme(rule(
-                json!(7),
-                json!(["10.0.9.0/24"]),
-                "udp src 10.0.9.0/25; tcp src 192.0.2.0/24"
-            )),
+            for_acme(
+                "rule",
+                0,
+                200,
+                rule(json!(7), json!(["10.0.9.0/24"]), "udp src 10.0.9.0/25; tcp src 192.0.2.0/24")
+            ),
             Some(rule(Value::Null, json!([]), "udp src (withheld); tcp src 192.0.2.0/24"))
         );
     }
 
     #[test]
     fn a_rule_shows_nothing_of_the_flood_that_an_earlier_owner_got() {
-        let rule = |live| json!({"id": "r", "customer": "acme", "measured": {"packets": 9}, "live": live});
-        assert_eq!(rule_for_acme(rule(json!({"attack_id": "r"}))).unwrap()["measured"]["packets"], 9);
-        assert!(rule_for_acme(rule(json!({"attack_id": "r.5"}))).unwrap()["measured"].is_null());
-        assert_eq!(rule_for_acme(rule(Value::Null)), None);
+        let shown = |since, now, detected_in: Epoch, attack: Option<&str>| {
+            let live = attack.map(|id| json!({"attack_id": id, "seen": {"packets": 8}}));
+            let rule = json!({
+                "id": "r", "target": "10.0.0.7/32", "customer": "acme", "detected_at": 1000 * detected_in,
+                "measured": {"packets": 9}, "crossed": {"pps": 5}, "live": live,
+            });
+            let rule = for_acme("rule", since, now, rule)?;
+            Some([&rule["measured"], &rule["crossed"], &rule["live"]["seen"]].map(|it| !it.is_null()))
+        };
+        assert_eq!(shown(0, 200, 150, Some("r")), Some([true; 3]));
+        assert_eq!(shown(0, 200, 150, None), None);
+        assert_eq!(shown(0, 99, 50, Some("r")), None, "its plan has yet to take effect");
+        assert_eq!(shown(0, 100, 50, Some("r")), Some([false; 3]), "its attack has yet to change hands");
+        assert_eq!(shown(0, 102, 50, Some("r.100")), Some([false; 3]));
+        assert_eq!(shown(0, 200, 50, Some("r.100")), Some([false, false, true]));
+        assert_eq!(shown(0, 151, 150, Some("r.100")), Some([false; 3]), "its flood was exported late");
+        assert_eq!(shown(170, 200, 150, Some("r")), Some([false, false, true]), "the name was another's");
+    }
+
+    #[test]
+    fn a_period_from_before_the_customer_had_its_name_is_unknown() {
+        let point =
+            json!({"epoch": 60, "count": {"packets": 9}, "exact": true, "rows": [{"key": "10.0.0.7"}]});
+        let gap = json!({"epoch": 60, "count": null, "exact": false, "rows": null});
+        assert_eq!(
+            [60, 61].map(|since| for_acme("traffic", since, 200, point.clone())),
+            [Some(point), Some(gap)]
+        );
+        assert_eq!(for_acme("traffic", 61, 200, json!({"epoch": 60, "total": 9, "covered": 1})), None);
     }
 }

@@ -14,6 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::rules::overlap;
 use super::{json, most};
 use crate::auth::{FOLDER_NAMES, NAMED_PREFIX};
+use crate::confine::Tenant;
 use crate::{Api, Error};
 
 const LONGEST_NAME: usize = 64;
@@ -45,6 +46,19 @@ pub struct Caller {
     /// Set if it sees only this customer's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub customer: Option<String>,
+    /// It sees nothing from before this second, when its customer's name may have been somebody else's.
+    #[serde(skip)]
+    pub(crate) since: Epoch,
+}
+
+impl Caller {
+    pub(crate) fn new(name: String, role: Privilege, customer: Option<String>) -> Self {
+        Self { name, role, customer, since: 0 }
+    }
+
+    pub(crate) fn tenant(&self) -> Option<Tenant> {
+        Some(Tenant { name: self.customer.clone()?, since: self.since })
+    }
 }
 
 /// The name and role of the request's own token, or of the user that a proxy names.

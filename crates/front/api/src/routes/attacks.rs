@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use axum::Json;
 use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
 use floodwall_attacks::{CurveSecond, Head, Merged, Search, Steps, Unanswered};
 use floodwall_model::{Class, Epoch, NodeName, Protocol, Time, Volume};
 use floodwall_rules::{EdgeState, EdgeView};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::access::Caller;
 use super::makeup::Makeup;
 use super::present::Moment;
 use super::rule::{Answer, Rule, Share, Stage, Step, Story, Totals, class_shares, known};
@@ -168,15 +169,7 @@ pub(super) fn story_of(record: &floodwall_attacks::Record) -> Result<Story, Erro
 
 /// A rule's story for a later owner of its target, who is told nothing of the flood that an earlier one got.
 fn inherited(story: Story, head: &Head) -> Story {
-    let rule = Rule {
-        id: head.id.clone(),
-        measured: None,
-        measured_load: None,
-        detected_at: story.rule.detected_at.max(head.began_at),
-        acknowledged_at: story.rule.acknowledged_at.max(head.began_at),
-        installed_at: story.rule.installed_at.map(|at| at.max(head.began_at)),
-        ..story.rule
-    };
+    let rule = Rule { id: head.id.clone(), ..story.rule.inherited(head.began_at) };
     let is_its_own =
         story.makeup.described.as_ref().is_some_and(|it| it.at.ms_since(head.began_at) > DESCRIBED_MS);
     Story {
@@ -214,6 +207,7 @@ pub(super) struct SearchQuery {
 #[utoipa::path(get, path = "/attacks", tag = "attacks", params(SearchQuery), responses((status = OK, body = Attacks)))]
 pub(super) async fn search(
     State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
     Query(query): Query<SearchQuery>,
 ) -> Result<Json<Attacks>, Error> {
     let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
@@ -233,6 +227,7 @@ pub(super) async fn search(
         to: query.to,
         before: query.before.map(cursor).transpose()?,
         customer: query.customer,
+        held_from: caller.since,
         incident: query.incident.map(Into::into),
         since: None,
         within: query.within.as_deref().map(network).transpose()?,
@@ -291,8 +286,13 @@ fn vectors(mut by_class: BTreeMap<Class, Volume>) -> Vec<Share> {
     class_shares(by_class)
 }
 
-/// `None` if there is no such attack.
-pub(super) async fn find(api: &Api, id: &str, query: CurveQuery) -> Result<Option<(Record, Story)>, Error> {
+/// `None` if there is no such attack, or if some of it is from before `since`.
+pub(super) async fn find(
+    api: &Api,
+    id: &str,
+    since: Epoch,
+    query: CurveQuery,
+) -> Result<Option<(Record, Story)>, Error> {
     let points = query.points.unwrap_or(USUAL_STEPS);
     if !(1..=Steps::MOST).contains(&points) {
         return Err(Error::Invalid(format!("`points` is from 1 to {}", Steps::MOST)));
@@ -305,7 +305,7 @@ pub(super) async fn find(api: &Api, id: &str, query: CurveQuery) -> Result<Optio
         Steps { epochs: from..steps.epochs.end + Epoch::from(steps.step == 1), ..steps }
     };
     let Merged { value, unheard } = api.attacks.get(id, choose).await?;
-    let Some((record, _)) = value else { return Ok(None) };
+    let Some((record, _)) = value.filter(|(it, _)| it.head.is_all_from(since)) else { return Ok(None) };
     let story = story_of(&record)?;
     let details = record.details.unwrap_or_default();
     let edges =
@@ -350,13 +350,13 @@ pub(super) async fn find(api: &Api, id: &str, query: CurveQuery) -> Result<Optio
     Ok(Some((record, story)))
 }
 
-pub(super) async fn must_find(api: &Api, id: &str, query: CurveQuery) -> Result<Record, Error> {
-    if let Some((record, _)) = find(api, id, query).await? {
+pub(super) async fn must_find(api: &Api, id: &str, since: Epoch, query: CurveQuery) -> Result<Record, Error> {
+    if let Some((record, _)) = find(api, id, since, query).await? {
         return Ok(record);
     }
     // A controller that is cut off, or has just come back, would not have heard of it.
     api.controller.catch_up().await?;
-    let found = find(api, id, query).await?;
+    let found = find(api, id, since, query).await?;
     found
         .map(|(record, _)| record)
         .ok_or_else(|| Error::NotFound(format!("there is no record of an attack {id}")))
@@ -368,9 +368,10 @@ pub(super) async fn must_find(api: &Api, id: &str, query: CurveQuery) -> Result<
 pub(super) async fn show(
     State(api): State<Api>,
     Path(id): Path<String>,
+    Extension(caller): Extension<Caller>,
     Query(query): Query<CurveQuery>,
 ) -> Result<Json<Record>, Error> {
-    Ok(Json(must_find(&api, &id, query).await?))
+    Ok(Json(must_find(&api, &id, caller.since, query).await?))
 }
 
 #[cfg(test)]

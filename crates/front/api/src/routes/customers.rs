@@ -177,8 +177,13 @@ pub(super) async fn search(
             name if name.starts_with(&text) => Some(1),
             name => name.contains(&text).then_some(2),
         };
+        // A customer's wider row does not hold what another customer has inside it.
+        let owner = begun.and_then(|network| plan.customers.row_around(network));
+        let is_anothers = query.customer.as_ref().zip(owner).is_some_and(|(name, row)| row.customer != *name);
         let by_address = |row: &Row| match begun {
-            Some(network) if row.prefix.contains(&network) => Some(131 - row.prefix.prefix_len()),
+            Some(network) if row.prefix.contains(&network) => {
+                (!is_anothers).then(|| 131 - row.prefix.prefix_len())
+            }
             Some(network) if network.contains(&row.prefix) => Some(NESTED),
             _ => (network.is_none() && may_be_prefix && row.prefix.to_string().starts_with(&text))
                 .then_some(u8::MAX),

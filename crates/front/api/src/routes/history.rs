@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use axum::Json;
 use axum::extract::{Query, State};
+use axum::{Extension, Json};
 use floodwall_model::{Count, Epoch, Missing, Plan, Protocol, Volume};
 use floodwall_query::SavedMinute;
 use floodwall_wire::query::{Precision, Status, Subject};
@@ -12,6 +12,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::access::Caller;
 use super::network;
 use super::plans::owned;
 use super::traffic::span;
@@ -111,6 +112,7 @@ pub struct Usage {
     responses((status = OK, body = SavedMinutes)))]
 pub(super) async fn minutes(
     State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
     Query(query): Query<MinutesQuery>,
 ) -> Result<Json<SavedMinutes>, Error> {
     let (plan, step) = (api.plan()?, query.step.unwrap_or(60));
@@ -134,7 +136,8 @@ pub(super) async fn minutes(
             "the network holds {rows} rows, so at most {hours} hours can be read"
         )));
     }
-    let minutes = api.traffic.minutes(&subject, epochs.clone(), ROWS_A_QUESTION / rows).await?;
+    let minutes =
+        api.traffic.minutes(&subject, epochs.clone(), ROWS_A_QUESTION / rows).await?.split_off(&caller.since);
     let uncounted = owned::uncounted(&api, subject.clone(), &minutes).await?;
     let history = offload(move || {
         let (mut minutes, note) = without_gaps(minutes, &uncounted, &subject);

@@ -3,14 +3,15 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
-use axum::Json;
 use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
 use floodwall_attacks::Search;
 use floodwall_model::{Epoch, NodeName, RuleId, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::access::Caller;
 use super::most;
 use super::summary::{Brief, Digest, Digester, Sum, keep_first};
 use crate::{Api, Error};
@@ -98,6 +99,7 @@ pub(super) struct IncidentsQuery {
 #[utoipa::path(get, path = "/incidents", tag = "attacks", params(IncidentsQuery), responses((status = OK, body = Incidents)))]
 pub(super) async fn incidents(
     State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
     Query(query): Query<IncidentsQuery>,
 ) -> Result<Json<Incidents>, Error> {
     let IncidentsQuery { from, to, customer, limit } = query;
@@ -106,15 +108,16 @@ pub(super) async fn incidents(
     }
     // One that reaches into the period is shown whole, so the period cannot narrow the search.
     let mut by_id = HashMap::new();
-    let survey = api.attacks.survey(Search { customer, ..Search::default() }, |head| {
-        let Some(id) = head.gist.incident.clone() else { return };
-        let attack = Brief::new(head);
-        let ListedIncident { incident, summary } = by_id.entry(id.clone()).or_insert_with(|| {
-            ListedIncident { incident: Incident::begun_by(id, &attack), summary: Sum::default() }
+    let survey =
+        api.attacks.survey(Search { customer, held_from: caller.since, ..Search::default() }, |head| {
+            let Some(id) = head.gist.incident.clone() else { return };
+            let attack = Brief::new(head);
+            let ListedIncident { incident, summary } = by_id.entry(id.clone()).or_insert_with(|| {
+                ListedIncident { incident: Incident::begun_by(id, &attack), summary: Sum::default() }
+            });
+            incident.add(&attack);
+            summary.add(&attack);
         });
-        incident.add(&attack);
-        summary.add(&attack);
-    });
     let unheard = survey.await?;
     let mut incidents = Vec::from_iter(by_id.into_values().filter(|ListedIncident { incident, .. }| {
         from.zip(incident.ended_at).is_none_or(|(from, end)| end.epoch() >= from)
@@ -134,30 +137,35 @@ pub(super) async fn incidents(
     responses((status = OK, body = WholeIncident)))]
 pub(super) async fn incident(
     State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
 ) -> Result<Json<WholeIncident>, Error> {
-    Ok(Json(find(&api, &id).await?))
+    Ok(Json(find(&api, &id, caller.since).await?))
 }
 
-pub(super) async fn find(api: &Api, id: &str) -> Result<WholeIncident, Error> {
+pub(super) async fn find(api: &Api, id: &str, held_from: Epoch) -> Result<WholeIncident, Error> {
     let (mut incident, mut all) = (None, Digester::default());
     let (mut first, mut largest) = (BTreeMap::new(), BTreeMap::new());
-    let survey = api.attacks.survey(Search { incident: Some(id.into()), ..Search::default() }, |head| {
-        let (key, attack) = (head.key(), Brief::new(head));
-        incident.get_or_insert_with(|| Incident::begun_by(id.into(), &attack)).add(&attack);
-        all.add(&attack);
-        keep_first(&mut largest, 1, attack.rank(), attack.id.clone());
-        keep_first(&mut first, MOST_ATTACKS, key, attack);
-    });
+    let survey =
+        api.attacks.survey(Search { incident: Some(id.into()), held_from, ..Search::default() }, |head| {
+            let (key, attack) = (head.key(), Brief::new(head));
+            incident.get_or_insert_with(|| Incident::begun_by(id.into(), &attack)).add(&attack);
+            all.add(&attack);
+            keep_first(&mut largest, 1, attack.rank(), attack.id.clone());
+            keep_first(&mut first, MOST_ATTACKS, key, attack);
+        });
     let unheard = survey.await?;
     let is_open = || api.controller.peek(|ledger| ledger.is_incident_open(id));
     let Some((incident, largest)) = incident.zip(largest.into_values().next()) else {
         // A controller that is cut off, or has just come back, would not have heard of it.
         api.controller.catch_up().await?;
-        return Err(match is_open() {
-            true => Error::Unavailable(format!("the attacks of incident {id} have no records yet")),
-            false => Error::NotFound(format!("there is no record of an incident {id}")),
-        });
+        return Err(
+            match is_open() && floodwall_rules::Incident::time_in(id).is_none_or(|at| at.epoch() >= held_from)
+            {
+                true => Error::Unavailable(format!("the attacks of incident {id} have no records yet")),
+                false => Error::NotFound(format!("there is no record of an incident {id}")),
+            },
+        );
     };
     let (incident, attacks) = (Incident { open: is_open(), ..incident }, first.into_values().collect());
     Ok(WholeIncident { incident, summary: all.finish(), attacks, largest, unheard })

@@ -3,13 +3,14 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use axum::Json;
 use axum::extract::{Query, State};
+use axum::{Extension, Json};
 use floodwall_attacks::Search;
 use floodwall_model::{Epoch, NodeName};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::access::Caller;
 use super::summary::{Brief, Digest, Digester, Fate, Sum, keep_first};
 use crate::{Api, Error};
 
@@ -27,6 +28,14 @@ pub(super) struct PeriodQuery {
     to: Option<Epoch>,
     /// Only the attacks of the customer with exactly this name.
     customer: Option<String>,
+}
+
+impl PeriodQuery {
+    /// Where a report for one customer begins, so that it has nothing of an earlier one with that name.
+    pub(super) fn held_from(&self, api: &Api) -> Epoch {
+        let since = self.customer.as_ref().map(|name| api.controller.access(|it| it.reused_from(name)));
+        since.filter(|since| self.to.is_none_or(|to| *since < to)).unwrap_or(0)
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -68,14 +77,16 @@ pub struct CustomerSum {
 #[utoipa::path(get, path = "/summary", tag = "attacks", params(PeriodQuery), responses((status = OK, body = PeriodSummary)))]
 pub(super) async fn summary(
     State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
     Query(query): Query<PeriodQuery>,
 ) -> Result<Json<PeriodSummary>, Error> {
-    Ok(Json(find(&api, query).await?))
+    Ok(Json(find(&api, query, caller.since).await?))
 }
 
 pub(super) async fn find(
     api: &Api,
     PeriodQuery { from, to, customer }: PeriodQuery,
+    held_from: Epoch,
 ) -> Result<PeriodSummary, Error> {
     let (now, plans) = (api.controller.now().epoch(), api.controller.plans_or_files());
     let to = to.unwrap_or(now + 1);
@@ -85,7 +96,13 @@ pub(super) async fn find(
     }
     let (mut all, mut largest) = (Digester::default(), BTreeMap::new());
     let (mut days, mut customers) = (BTreeMap::<_, Sum>::new(), BTreeMap::<_, Sum>::new());
-    let search = Search { since: Some(from), to: Some(to), customer: customer.clone(), ..Search::default() };
+    let search = Search {
+        since: Some(from),
+        to: Some(to),
+        customer: customer.clone(),
+        held_from,
+        ..Search::default()
+    };
     let survey = api.attacks.survey(search, |head| {
         // An operator's block is an attack only if it has met a flood.
         if head.gist.incident.is_some() || head.totals.flood.is_some() {
@@ -109,7 +126,7 @@ pub(super) async fn find(
     }
     // A client's "30 days ago" is a moment earlier than ours, so a minute is allowed.
     let expired_before = now - Epoch::from(plans.newest().policy.retention_days) * DAY - 60;
-    let recorded_from = unwatched.first_watched().max(expired_before);
+    let recorded_from = unwatched.first_watched().max(expired_before).max(held_from);
     let mut customers =
         Vec::from_iter(customers.into_iter().map(|(customer, sum)| CustomerSum { customer, sum }));
     customers.sort_by_key(|it| Reverse(it.sum.attacks));

@@ -33,7 +33,7 @@ pub(super) async fn incident_report(
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
 ) -> Result<Response, Error> {
-    let incident = incidents::find(&api, &id).await?;
+    let incident = incidents::find(&api, &id, caller.since).await?;
     let largest = reported(&api, &incident.largest, &caller).await?;
     let html = report::summaries::of_incident(&incident, &largest, api.controller.now());
     Ok((Extension(Whose(incident.incident.customer)), page(html)).into_response())
@@ -44,14 +44,16 @@ pub(super) async fn incident_report(
     responses((status = OK, content_type = "text/html", body = String)))]
 pub(super) async fn period_report(
     State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
     Query(query): Query<PeriodQuery>,
 ) -> Result<Response, Error> {
-    Ok(page(report::summaries::of_period(&period::find(&api, query).await?, api.controller.now())))
+    let held_from = query.held_from(&api).max(caller.since);
+    Ok(page(report::summaries::of_period(&period::find(&api, query, held_from).await?, api.controller.now())))
 }
 
 /// An operator who sends a report may name routers and edges. A customer who fetches it is not told of them.
 async fn reported(api: &Api, id: &str, caller: &Caller) -> Result<Record, Error> {
-    let mut record = must_find(api, id, CurveQuery::whole(report::POINTS)).await?;
+    let mut record = must_find(api, id, caller.since, CurveQuery::whole(report::POINTS)).await?;
     report::hide_other_customers(&mut record, &api.plan()?.customers);
     if caller.customer.is_some() {
         (record.makeup.exporters, record.makeup.interfaces, record.edges) = Default::default();

@@ -307,6 +307,23 @@ impl Rule {
         }
     }
 
+    /// As it is for a later owner of its target, who is told nothing of an earlier one's flood, limits or usual traffic.
+    pub(super) fn inherited(self, from: Time) -> Self {
+        Self {
+            level: None,
+            crossed: None,
+            crossed_limit: None,
+            measured: None,
+            measured_load: None,
+            collateral: None,
+            separable: None,
+            detected_at: self.detected_at.max(from),
+            acknowledged_at: self.acknowledged_at.max(from),
+            installed_at: self.installed_at.map(|at| at.max(from)),
+            ..self
+        }
+    }
+
     /// What it matches, such as `tcp,ntp` or `all over 100 Mbps`.
     pub fn matches(&self) -> String {
         if !self.matches_text.is_empty() {
@@ -462,7 +479,9 @@ pub fn for_hooks(rule: &floodwall_rules::Rule) -> serde_json::Value {
         #[serde(flatten)]
         makeup: Makeup,
     }
-    serde_json::json!(Both { rule: Rule::recorded(rule), makeup: makeup(rule) })
+    let makeup = rule.own_description().map(Makeup::of).unwrap_or_default();
+    let rule = rule.reassigned_at().into_iter().fold(Rule::recorded(rule), Rule::inherited);
+    serde_json::json!(Both { rule, makeup })
 }
 
 impl Story {
@@ -491,6 +510,7 @@ impl Story {
                             | Change::Narrowed { .. }
                             | Change::Sifted { .. }
                             | Change::Replanned
+                            | Change::Reassigned
                     ),
                 })
                 .collect(),

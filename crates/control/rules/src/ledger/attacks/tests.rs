@@ -110,6 +110,23 @@ fn a_change_of_hands_ends_one_attack_and_begins_another_at_the_plans_first_secon
 }
 
 #[test]
+fn an_alert_goes_to_the_next_owner_of_its_target_and_hooks_are_told_so_without_the_earlier_flood() {
+    let mut log = Log::new();
+    log.alert(Class::Udp, 0);
+    let (target, id) = log.ledger.alerts().map(|it| (it.target(), it.id().clone())).next().unwrap();
+    let description = crate::Description { at: log.now, ..Default::default() };
+    log.apply(&Command::Describe(vec![(target, id, description)]));
+    let told = log.ledger.last_event();
+    assert!(log.ledger.alert(target).unwrap().own_description().is_some());
+    log.after(4).give_to("bolt");
+    let mut alert = Rule::clone(log.ledger.alert(target).unwrap());
+    assert_eq!(alert.customer, "bolt");
+    assert_eq!(Vec::from_iter(log.ledger.events_after(told).map(|it| it.rule.customer.clone())), ["bolt"]);
+    (0..100).for_each(|_| alert.note(log.now, crate::Change::Replanned));
+    assert_eq!(alert.own_description(), None);
+}
+
+#[test]
 fn a_rule_that_ends_before_its_target_changes_hands_leaves_the_next_owner_no_attack() {
     let mut log = Log::new();
     log.give_to("bolt");

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use axum::extract::{Path, State};
 use floodwall_attacks::{Present, is_found_by};
-use floodwall_model::{Epoch, Volume};
+use floodwall_model::{Bounds, Epoch, Plans, Volume};
 use floodwall_rules::{Origin, RuleView, State as Stage};
 use floodwall_sketch::Scope;
 use serde::{Deserialize, Serialize};
 
 use crate::cache::{Cache, Life};
+use crate::confine::{Tenant, is_behind_live};
 use crate::offload::offload;
 use crate::routes::rule::{Rule, Story, known};
 use crate::routes::rules::{self, InForce, Suppression};
@@ -24,6 +25,16 @@ const READING_LIFE: Life = Life::millis(500, 500);
 pub(super) struct Listing {
     in_force: InForce,
     entries: Vec<Entry>,
+    plans: Plans,
+    read_in: Epoch,
+}
+
+impl Listing {
+    /// The second from which a rule has been the viewer's. An operator has always had them all.
+    fn has_held(&self, viewer: Option<&Tenant>, Entry { rule, .. }: &Entry) -> Option<Epoch> {
+        let Some(tenant) = viewer else { return Some(0) };
+        (rule.customer == tenant.name).then(|| tenant.has_held(rule.target(), &self.plans, self.read_in))?
+    }
 }
 
 struct Entry {
@@ -38,6 +49,7 @@ pub(super) type Readings = Cache<Epoch, Result<Arc<Listing>, Error>>;
 
 async fn load(api: Api) -> Result<Arc<Listing>, Error> {
     let mut in_force = rules::in_force(&api).await?;
+    let (plans, read_in) = (api.controller.plans_or_files(), api.controller.now().epoch());
     let join = move || {
         let alerts: Vec<_> = api.controller.peek(|ledger| ledger.unanswered_alerts().cloned().collect());
         let rules = std::mem::take(&mut in_force.views)
@@ -45,7 +57,7 @@ async fn load(api: Api) -> Result<Arc<Listing>, Error> {
             .map(|view| (view.rule.clone(), Some(view.into())));
         let entries = rules.chain(alerts.into_iter().map(|alert| (alert, None)));
         let entries = entries.map(|(rule, view)| Entry { present: api.attacks.present(&rule), rule, view });
-        Arc::new(Listing { entries: entries.collect(), in_force })
+        Arc::new(Listing { entries: entries.collect(), in_force, plans, read_in })
     };
     Ok(offload(join).await)
 }
@@ -73,12 +85,16 @@ pub(super) struct RuleCounts {
 }
 
 impl RuleCounts {
-    fn of(entries: &[&Entry], all: &InForce) -> Self {
+    fn of(entries: &[&Entry], listing: &Listing, viewer: Option<&Tenant>) -> Self {
+        let all = &listing.in_force;
         let stage = |entry: &&Entry| entry.view.as_ref().map_or(Stage::Alert, |view| view.state);
         let count = |wanted| entries.iter().filter(|entry| stage(entry) == wanted).count();
         let in_force =
             entries.iter().filter(|entry| matches!(stage(entry), Stage::Pending | Stage::Installed));
-        let drops: Vec<_> = in_force.map(|entry| entry.present.dropping).collect();
+        let is_own =
+            |entry| listing.has_held(viewer, entry).is_some_and(|it| is_behind_live(it, listing.read_in));
+        let drops =
+            Vec::from_iter(in_force.map(|it| if is_own(it) { it.present.dropping } else { Bounds::UNKNOWN }));
         let is_known = drops.is_empty() || drops.iter().any(|it| known(*it).is_some());
         Self {
             rules: drops.len(),
@@ -93,10 +109,10 @@ impl RuleCounts {
     }
 }
 
-pub(super) async fn tally(api: &Api, customer: Option<&str>) -> Result<RuleCounts, Error> {
+pub(super) async fn tally(api: &Api, customer: Option<&Tenant>) -> Result<RuleCounts, Error> {
     let all = read(api).await?;
-    let wanted = all.entries.iter().filter(|it| customer.is_none_or(|name| it.rule.customer == name));
-    Ok(RuleCounts::of(&Vec::from_iter(wanted), &all.in_force))
+    let wanted = all.entries.iter().filter(|it| all.has_held(customer, it).is_some());
+    Ok(RuleCounts::of(&Vec::from_iter(wanted), &all, customer))
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -120,6 +136,8 @@ pub(super) enum Only {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Selection {
     pub(super) scope: Scope,
+    /// Set for a customer's token.
+    pub(super) tenant: Option<Tenant>,
     /// As for [`is_found_by`].
     pub(super) text: String,
     pub(super) only: Option<Only>,
@@ -155,8 +173,14 @@ impl Selection {
 
     /// The page, without its rules, and their places among the entries.
     fn select(&self, all: &Listing, plan: &floodwall_model::Plan) -> (Page, Vec<usize>) {
-        let mut wanted: Vec<_> =
-            all.entries.iter().enumerate().filter(|(_, entry)| self.matches(&entry.rule)).collect();
+        let mut wanted: Vec<_> = all
+            .entries
+            .iter()
+            .enumerate()
+            .filter(|(_, entry)| {
+                self.matches(&entry.rule) && all.has_held(self.tenant.as_ref(), entry).is_some()
+            })
+            .collect();
         let size = |entry: &Entry, unit: fn(Volume) -> u64| Reverse(unit(entry.present.offered.least));
         match self.order {
             Order::Newest => wanted.sort_by_cached_key(|(_, entry)| Reverse(entry.rule.detected_at)),
@@ -171,7 +195,7 @@ impl Selection {
         });
         let pages = places.len().div_ceil(PAGE).max(1);
         let page = Page {
-            tally: RuleCounts::of(&entries, &all.in_force),
+            tally: RuleCounts::of(&entries, all, self.tenant.as_ref()),
             page: self.page.min(pages - 1),
             pages,
             rules: Vec::new(),

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 
 use axum::body::Bytes;
 use floodwall_model::Time;
+use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt, stream};
 use serde::Serialize;
 use tokio::sync::watch;
@@ -19,6 +20,9 @@ use crate::Error;
 const FEEDS: usize = 256;
 /// The most viewers of one feed. It leaves most of the server's connections to other clients.
 const VIEWERS: usize = 500;
+/// One customer's part of the feeds, and the most viewers that those have together.
+const CUSTOMERS_FEEDS: usize = 32;
+const CUSTOMERS_VIEWERS: usize = 200;
 
 #[derive(Default)]
 struct Table {
@@ -63,8 +67,10 @@ pub(super) fn event(name: &str, at: Time, outcome: Result<impl Serialize, Error>
     format!("event: {name}\ndata: {data}\n\n").into()
 }
 
-/// The feeds that have viewers, by topic.
-pub(super) struct Feeds<T>(Arc<Mutex<BTreeMap<T, Feed>>>);
+/// The feeds that have viewers, by customer and topic.
+pub(super) struct Feeds<T>(Arc<Mutex<BTreeMap<Key<T>, Feed>>>);
+
+type Key<T> = (Option<String>, T);
 
 impl<T> Default for Feeds<T> {
     fn default() -> Self {
@@ -76,10 +82,18 @@ impl<T: Ord + Clone + Send + 'static> Feeds<T> {
     /// A topic's events. The first viewer starts `produce`, and it is dropped when the last one leaves.
     pub(super) fn watch<F: Future<Output = ()> + Send + 'static>(
         &self,
+        customer: Option<&str>,
         topic: T,
         produce: impl FnOnce(Feed) -> F,
-    ) -> Result<impl Stream<Item = Bytes> + Send + 'static, Error> {
+    ) -> Result<BoxStream<'static, Bytes>, Error> {
         let mut feeds = self.0.lock().unwrap();
+        let topic = (customer.map(String::from), topic);
+        let own = feeds.iter().filter(|((whose, _), _)| customer.is_some() && *whose == topic.0);
+        if own.clone().filter(|(key, _)| **key != topic).count() >= CUSTOMERS_FEEDS
+            || own.map(|(_, feed)| feed.0.receiver_count()).sum::<usize>() >= CUSTOMERS_VIEWERS
+        {
+            return Err(Error::Unavailable("this customer has too many viewers".into()));
+        }
         let table = match feeds.get(&topic) {
             Some(feed) if feed.0.receiver_count() < VIEWERS => feed.0.subscribe(),
             None if feeds.len() < FEEDS => {
@@ -94,10 +108,10 @@ impl<T: Ord + Clone + Send + 'static> Feeds<T> {
             }
             _ => return Err(Error::Unavailable("this controller has too many viewers; use another".into())),
         };
-        Ok(changes(table))
+        Ok(changes(table).boxed())
     }
 
-    async fn retire(self, topic: T, feed: Feed) {
+    async fn retire(self, topic: Key<T>, feed: Feed) {
         loop {
             feed.0.closed().await;
             // Viewers join under this lock, so none can join a feed that is ending.
@@ -144,7 +158,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn fifty_viewers_share_one_computation_which_ends_with_the_last() {
         let (feeds, done) = (Feeds::default(), Arc::new(AtomicU32::new(0)));
-        let view = || feeds.watch("topic", |feed| count(feed, done.clone())).unwrap().boxed();
+        let view = || feeds.watch(None, "topic", |feed| count(feed, done.clone())).unwrap();
         let mut viewers: Vec<_> = (0..50).map(|_| view()).collect();
         for second in ["1", "2", "3"] {
             for viewer in &mut viewers {
@@ -160,7 +174,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_viewer_that_stalls_gets_the_present_and_no_backlog() {
         let feeds = Feeds::default();
-        let mut viewer = feeds.watch("topic", |feed| count(feed, Arc::default())).unwrap().boxed();
+        let mut viewer = feeds.watch(None, "topic", |feed| count(feed, Arc::default())).unwrap();
         sleep(Duration::from_millis(99_500)).await;
         assert_eq!(viewer.next().await.unwrap(), "100");
         assert_eq!(viewer.next().now_or_never(), None);
@@ -175,9 +189,19 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn one_customer_cannot_use_up_the_feeds_or_the_connections() {
+        let feeds = Feeds::default();
+        let view = |name, topic| feeds.watch(Some(name), topic, |_| std::future::pending());
+        let topics = Vec::from_iter((0..FEEDS).flat_map(|topic| view("acme", topic)));
+        let viewers = Vec::from_iter((0..VIEWERS).flat_map(|_| view("bolt", 0)));
+        assert_eq!((topics.len(), viewers.len()), (CUSTOMERS_FEEDS, CUSTOMERS_VIEWERS));
+        assert!(view("cirrus", 0).is_ok() && view("acme", 0).is_ok());
+    }
+
+    #[tokio::test]
     async fn past_the_bound_a_new_topic_is_refused_and_a_known_one_is_not() {
         let feeds = Feeds::default();
-        let view = |topic| feeds.watch(topic, |_| std::future::pending()).map(StreamExt::boxed);
+        let view = |topic| feeds.watch(None, topic, |_| std::future::pending());
         let _viewers: Vec<_> = (0..FEEDS).map(|topic| view(topic).unwrap()).collect();
         assert!(view(FEEDS).is_err());
         assert!(view(0).is_ok());

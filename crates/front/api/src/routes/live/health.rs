@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use super::attacks::{self, RuleCounts};
 use crate::Api;
 use crate::cache::Life;
+use crate::confine::Tenant;
 use crate::routes::cluster::{self, Exporter, Exporters, Status};
 use crate::routes::present::some_of;
 use crate::routes::problems::{self, Problem};
@@ -59,7 +60,7 @@ pub(super) struct Pulse {
 }
 
 /// A customer's has only its own rules, and of the problems only that some hide traffic.
-pub(super) async fn pulse(api: &Api, customer: Option<&str>) -> Pulse {
+pub(super) async fn pulse(api: &Api, customer: Option<&Tenant>) -> Pulse {
     let tally = timeout(TALLY_PATIENCE, attacks::tally(api, customer)).await.ok().and_then(Result::ok);
     let Health { status, exporters } = health(api).await;
     let controllers = status.nodes.iter().filter(|node| node.role == Role::Controller);

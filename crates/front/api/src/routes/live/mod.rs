@@ -34,6 +34,7 @@ use super::access::Caller;
 use super::cluster::Exporters;
 use super::scope;
 use crate::cache::Cache;
+use crate::confine::Tenant;
 use crate::traffic::Breakdown;
 use crate::{Api, Error};
 
@@ -71,7 +72,7 @@ impl Default for Live {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Topic {
     /// The carrier's, or one customer's.
-    Pulse(Option<String>),
+    Pulse(Option<Tenant>),
     Health,
     Traffic(Breakdown),
     Protocols(Breakdown),
@@ -87,7 +88,7 @@ impl Topic {
             let event = match &self {
                 Self::Traffic(rows) => return Seconds::produce(api, "traffic", rows.clone(), feed).await,
                 Self::Protocols(rows) => return Seconds::produce(api, "protocols", rows.clone(), feed).await,
-                Self::Pulse(whose) => event("pulse", at, Ok(health::pulse(&api, whose.as_deref()).await)),
+                Self::Pulse(whose) => event("pulse", at, Ok(health::pulse(&api, whose.as_ref()).await)),
                 Self::Health => event("health", at, Ok(health::health(&api).await)),
                 Self::Rules(selection) => event("rules", at, selection.page(&api).await),
                 Self::Rule(id) => event("rule", at, attacks::story(&api, id).await),
@@ -141,12 +142,13 @@ impl LiveQuery {
         let scope = scope(self.customer.clone(), self.within.as_deref())?;
         let breakdown = |by, protocol| Breakdown { by, protocol, scope: scope.clone(), limit: ROWS };
         Ok(match name {
-            "pulse" => Topic::Pulse(caller.customer.clone()),
+            "pulse" => Topic::Pulse(caller.tenant()),
             "health" => Topic::Health,
             "traffic" => Topic::Traffic(breakdown(self.by.unwrap_or(By::Customer), self.protocol)),
             "protocols" => Topic::Protocols(breakdown(By::Protocol, None)),
             "rules" => Topic::Rules(Selection {
                 scope,
+                tenant: caller.tenant(),
                 text: self.q.as_deref().unwrap_or_default().trim().to_lowercase(),
                 only: self.only,
                 order: self.order.unwrap_or_default(),
@@ -174,7 +176,9 @@ pub(super) async fn watch(
     let table = if caller.customer.is_some() { &api.live.customers_feeds } else { &api.live.feeds };
     let subscribe = || {
         let feeds = topics.iter().map(|topic| {
-            table.watch(topic.clone(), |feed| topic.clone().produce(api.clone(), feed)).map(StreamExt::boxed)
+            table.watch(caller.customer.as_deref(), topic.clone(), |feed| {
+                topic.clone().produce(api.clone(), feed)
+            })
         });
         feeds.collect::<Result<Vec<_>, _>>().map(stream::select_all)
     };
