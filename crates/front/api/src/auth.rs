@@ -91,8 +91,11 @@ impl Gate {
     /// Only the leader knows the named tokens for certain. The folder's must read saved minutes with no leader, so the
     /// replicas and the other controllers say which of those they know to be revoked, and the leader is asked only then.
     async fn identify(&self, claim: &Claim, since: Instant) -> Result<Caller, Error> {
-        if !claim.is_on_health {
-            self.controller.vouch_for_tokens()?;
+        match self.controller.vouch_for_tokens() {
+            // After a rollback, the folder's old token may be all that the operator has, to be told of it with.
+            Err(_) if claim.is_on_health && !claim.is_named => return self.look_up(claim),
+            Err(lost) if !claim.is_on_health => return Err(lost.into()),
+            _ => {}
         }
         if claim.is_named {
             self.controller.plans().ok_or_else(Error::catching_up)?;

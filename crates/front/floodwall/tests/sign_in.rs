@@ -35,7 +35,7 @@ fn start() -> Cluster {
     let mut cluster = Cluster::init(env!("CARGO_BIN_EXE_floodwall"), spec);
     let (file, router) = (
         cluster.dir().join("floodwall.toml"),
-        "\n[[exporters.router]]\naddress = \"127.0.0.1\"\nname = \"backstage\"\n",
+        "\n[[exporters.router]]\naddress = \"127.0.0.1\"\nname = \"backstage\"\ninterfaces = { 1 = \"backstage port\" }\n",
     );
     fs::write(&file, fs::read_to_string(&file).unwrap() + router).unwrap();
     cluster.start_all();
@@ -91,6 +91,12 @@ fn no_route_shows_a_customers_token_anything_of_another_customer_or_of_the_carri
         Some(get(&cluster, &format!("windows/{epoch}?customer=acme"))).filter(|it| it["status"] != "open")
     });
     assert_ne!(own["total"], own["covered"]);
+    let id = attacks.iter().find(|it| it["target"] == "198.18.0.7/32").unwrap()["id"].as_str().unwrap();
+    let report = get(&cluster, &format!("attacks/{id}/report")).to_string();
+    assert!(
+        report.contains("backstage") && !report.contains("backstage port"),
+        "the port may be the rival's: {report}"
+    );
     cluster.token = add_token(&cluster, "portal --customer acme");
 
     for command in ["rules", "attacks", "incidents", "report"] {
@@ -101,6 +107,10 @@ fn no_route_shows_a_customers_token_anything_of_another_customer_or_of_the_carri
         });
         assert!(output.status.success(), "{command}: {}", String::from_utf8_lossy(&output.stderr));
     }
+
+    let holders = ["198.18.0.7", "198.18.0.200"]
+        .map(|it| get(&cluster, &format!("customers?q={it}"))["matching"].clone());
+    assert_eq!(holders, [1, 0], "a nested customer's address is not its own");
 
     let targets = json!({"targets": ["198.18.0.0/24"]});
     for (method, path, body) in [

@@ -38,7 +38,7 @@ export function ruleState(rule) {
 
 /** How many edges have a rule. What an unreachable one holds is unknown. @param {Rule} rule */
 export function edgeCount({ live, state }) {
-  if (!live || live.edges_total === null || state === "alert") return UNKNOWN;
+  if (!live || state === "alert") return UNKNOWN;
   const { edges_installed, edges_unreachable, edges_total } = live;
   if (!edges_unreachable) return `${edges_installed} / ${edges_total}`;
   const title = `${edges_unreachable} cannot be reached`;
