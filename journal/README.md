@@ -77,6 +77,7 @@ the sketch. The files follow the data's path.
 - [Figures of different spans, and seconds that only seem whole](whole-seconds.md)
 - [Two ends for every figure, and a look that lets nothing through](two-ends.md)
 - [A customer's token sees only what has been opened to it](customers-tokens.md)
+- [Every kind of token is checked in one way](checking-tokens.md)
 - [When the rule budget is short](rule-budget.md)
 - [Reconciling real edges](edges.md)
 - [Routes that real routers take](edges-and-vendors.md)

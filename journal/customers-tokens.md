@@ -22,6 +22,24 @@ Saved cells carry the name of their time, so the new scope has neither fault.
 
 One thing still leaks in principle. Light hosts are counted to within a thousandth of all traffic, so which hosts are listed says something of the carrier's total.
 
+## A name is not an identity
+
+Tokens, records and minutes all went by name, so a reused name showed each customer the other's data.
+
+| option | outcome |
+| --- | --- |
+| A column of ids in the customer file. | No existing file has one, so the default would stay unsafe. Not built. |
+| Number each customer, and store that with every cell and record. | Saved minutes never change, so those of earlier releases would have no number. Not built. |
+| Show only what lies in the customer's present prefixes. | A customer would lose its own past with a prefix, and a namesake on the same prefix would get another's. Not built. |
+| Note the second from which a name has been nobody else's, and end its tokens when it is given out again. | Chosen. All stored data already has a name and a time. |
+
+The plan must show when a name is given out again. A gap is not enough, since one reload can rename a customer and reuse its name, or swap two names. Keeping any address is not enough either: the namesake may be nested in the renamed customer's row. So a customer must keep a row, or split or join one that goes to nobody else.
+
+Two pairs cannot be told apart. A customer who is removed and put back gives the same files as a new one with that name and prefix. One who changes all its addresses in one reload gives the same files as a namesake elsewhere. Both count as new, which costs a token and the customer's own view of its past, and shows nobody another's.
+A proxy's pattern cannot tell the former customer's users from the new one's if they have the same group. It stands for the present customer, since the proxy is believed about its groups.
+
+The converter works the same out from the rows that 0.5.0 and 0.6.0 noted for each plan. Of changes under earlier versions nothing is known. The state grows by one entry for each name that has such a second, and keeps it.
+
 ## Trusting a proxy
 
 | option | outcome |

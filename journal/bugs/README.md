@@ -532,17 +532,28 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 [Revocation](../revocation.md) has the design.
 
+- [An alert stayed with its target's former owner](alert-stays-with-the-former-owner.md)
 - [A token's holder could push entries out of the audit log](audit-entries-pushed-out.md)
 - [A folder wrote bundles whose certificates named another host](bundles-with-another-hosts-certificate.md)
 - [Bundles held revoked keys, bad files and others' secrets](bundles-with-wrong-contents.md)
 - [The command line trusted a replaced key](command-line-trusts-a-replaced-key.md)
 - [A former node's name could not be given out again](former-name-cannot-be-added-again.md)
+- [A rolled-back controller with no leader took a renewed token](lone-controller-takes-a-renewed-token.md)
+- [Customers could read the carrier's metrics](metrics-open-to-customers.md)
 - [With a named token, a stale folder shipped revoked tokens](named-token-ships-revoked-tokens.md)
+- [A nested customer's address was shown as the outer customer's](nested-address-shown-as-own.md)
 - [A new cluster took a breached cluster's tokens](new-cluster-on-old-data.md)
+- [A new owner saw the former owner's flood](new-owner-sees-the-former-flood.md)
+- [An old copy of a machine showed present secrets to a renewed token](old-machine-shows-the-present.md)
+- [One customer could use up every live feed](one-customer-takes-every-feed.md)
 - [One revocation was committed without end](one-revocation-committed-for-ever.md)
 - [A stale folder wrote bundles because its token was refused](refused-token-taken-for-silence.md)
+- [A renewed token kept its stream, and worked at enforcers](renewed-token-keeps-its-stream.md)
+- [A renewed token made a new admin](renewed-token-makes-an-admin.md)
 - [The old admin token outlived its renewal](renewed-token-not-taken.md)
+- [A report gave the label of another customer's port](report-names-anothers-port.md)
 - [A node that 0.4.0 had retired could come back](retired-under-an-earlier-version.md)
+- [Two customers with one name saw each other's data](reused-name-shows-anothers-data.md)
 - [Revocations were lost with every controller's disk](revocations-lost-with-every-controller.md)
 - [A rotation of keys revoked nothing](rotation-revokes-nothing.md)
 - [A reload that revoked every controller's key sometimes ended in doubt](rotation-through-a-follower.md)

@@ -165,7 +165,10 @@ fn a_bundle_holds_only_its_own_hosts_secrets_and_follows_a_replacement() {
         config.replace_host("192.0.2.9", &Machine { host: "2001:db8::9".into(), site: None }).unwrap();
     let bundle = config.refresh_bundles().unwrap().unwrap().join("2001:db8::9");
     assert_eq!(files(&bundle), ["floodwall.toml", "secrets", "this-host"]);
-    assert_eq!(files(&bundle.join("secrets")), ["authority.crt", "collector-0.key", "collector-0.pem"]);
+    assert_eq!(
+        files(&bundle.join("secrets")),
+        ["authority.crt", "collector-0.key", "collector-0.pem", "token-digests"]
+    );
     let bundle = Config::load(&bundle).unwrap();
     assert_eq!(
         bundle.local_nodes().unwrap().iter().map(|node| &node.name).collect::<Vec<_>>(),

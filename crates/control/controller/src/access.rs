@@ -8,6 +8,7 @@ use floodwall_wire::link::FolderTokens;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{AuditLog, Entry, KEEP_DAYS};
+use crate::plans::{RELOAD_LEAD_SECONDS, Registry, lead};
 
 const MOST_TOKENS: usize = 10_000;
 
@@ -19,6 +20,12 @@ pub struct Actor {
     pub digest: Option<String>,
     /// The same in each try at one change, if the client gave it one.
     pub key: Option<u64>,
+}
+
+impl Actor {
+    pub(crate) fn controllers() -> Self {
+        Self { name: "the controllers".into(), digest: None, key: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +52,18 @@ pub struct Terms {
 impl Token {
     pub fn has_expired(&self, now: Time) -> bool {
         self.terms.expires_at.is_some_and(|end| end <= now)
+    }
+
+    /// What is left of it once some names have gone to new customers.
+    fn without(&self, is_gone: impl Fn(&str) -> bool) -> Option<Self> {
+        let mut left = self.clone();
+        for grant in left.terms.groups.values_mut() {
+            if grant.strip_prefix("customer:").is_some_and(|name| name != "*" && is_gone(name)) {
+                // The group stays, since a token with none is no proxy's and has its whole role.
+                grant.insert_str(0, "former-");
+            }
+        }
+        (!self.terms.customer.as_deref().is_some_and(is_gone)).then_some(left)
     }
 }
 
@@ -96,13 +115,29 @@ pub struct Access {
     revoked: BTreeSet<String>,
     /// The digests of the folder's tokens. Like named ones, they are valid only while they are listed.
     pub(crate) folder: Vec<String>,
+    #[serde(default)]
+    namesakes: Arc<Namesakes>,
+}
+
+/// Only requests are judged by this, and never the log's entries. After an upgrade from 0.3.0 or 0.4.0, each controller
+/// knows as much of it as its own log still showed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Namesakes {
     /// The customers' names that may have been somebody else's, each with the second from which it has not.
-    reused: Arc<BTreeMap<String, Epoch>>,
+    reused_from: BTreeMap<String, Epoch>,
+    /// When an earlier release last gave each name to a new customer, without ending the former one's tokens.
+    given_at: BTreeMap<String, Time>,
 }
 
 impl Access {
     pub fn token(&self, digest: &str) -> Option<&Token> {
         self.tokens.get(digest)
+    }
+
+    /// The same, less what it grants under names that an earlier release gave to new customers.
+    pub fn token_in_effect(&self, digest: &str) -> Option<Token> {
+        let token = self.token(digest)?;
+        token.without(|name| self.namesakes.given_at.get(name).is_some_and(|at| token.created_at < *at))
     }
 
     pub fn tokens(&self) -> impl Iterator<Item = &Token> {
@@ -153,33 +188,48 @@ impl Access {
         Ok(())
     }
 
-    /// Ends whatever was granted under names that now go to new customers. Returns the words for the audit log.
-    pub(crate) fn give_names(&mut self, names: BTreeMap<String, Epoch>) -> Vec<String> {
-        let mut ended = Vec::new();
-        self.tokens.retain(|digest, Token { name, terms, .. }| {
-            for (group, grant) in &mut terms.groups {
-                if grant.strip_prefix("customer:").is_some_and(|it| it != "*" && names.contains_key(it)) {
-                    ended.push(format!("{name} (only its group {group}={grant})"));
-                    // The group stays, since a token with none is no proxy's and has its whole role.
-                    grant.insert_str(0, "former-");
-                }
-            }
-            let Some(customer) = terms.customer.as_ref().filter(|it| names.contains_key(*it)) else {
-                return true;
-            };
-            ended.push(format!("{name} (only {customer})"));
-            self.revoked.insert(digest.clone());
-            false
-        });
-        for (name, since) in names.into_iter().filter(|(_, since)| *since > 0) {
-            Arc::make_mut(&mut self.reused).insert(name, since);
+    /// For a state that went by names alone: parts each customer from those who had its name before.
+    pub fn with_names_of(mut self, registry: &Registry) -> Self {
+        let Some(newest) = registry.newest() else { return self };
+        for (from, names) in registry.tenure().past_newcomers(newest) {
+            let committed_at = Time::start_of(from - lead(newest, RELOAD_LEAD_SECONDS));
+            Arc::make_mut(&mut self.namesakes)
+                .given_at
+                .extend(names.keys().map(|name| (name.clone(), committed_at)));
+            self.note_reuse(names);
         }
-        ended
+        self
+    }
+
+    /// Ends whatever was granted under names that now go to new customers.
+    pub(crate) fn give_names(&mut self, names: BTreeMap<String, Epoch>, at: Time) {
+        for (digest, token) in std::mem::take(&mut self.tokens) {
+            let left = token.without(|name| names.contains_key(name));
+            if left.as_ref() != Some(&token) {
+                let subject = if left.is_some() { format!("a group of {}", token.name) } else { token.name };
+                let comment = "its customer's name has gone to a new customer".into();
+                self.record(
+                    Deed { comment, ..Deed::new(&Actor::controllers(), "revoke-token", subject) },
+                    at,
+                );
+            }
+            match left {
+                Some(left) => _ = self.tokens.insert(digest, left),
+                None => _ = self.revoked.insert(digest),
+            }
+        }
+        self.note_reuse(names);
+    }
+
+    fn note_reuse(&mut self, names: BTreeMap<String, Epoch>) {
+        for (name, since) in names.into_iter().filter(|(_, since)| *since > 0) {
+            Arc::make_mut(&mut self.namesakes).reused_from.insert(name, since);
+        }
     }
 
     /// Before this second, a name may have been another customer's.
     pub fn reused_from(&self, customer: &str) -> Epoch {
-        self.reused.get(customer).copied().unwrap_or(0)
+        self.namesakes.reused_from.get(customer).copied().unwrap_or(0)
     }
 
     /// Whether these are the first tokens of the folder, or a renewal of those that are listed.

@@ -19,7 +19,7 @@ use crate::tenure::Tenure;
 
 /// A reload takes effect this many seconds after it is proposed, so that every node has it in time even if it is
 /// the next leader that commits it.
-const RELOAD_LEAD_SECONDS: Epoch = 6;
+pub(crate) const RELOAD_LEAD_SECONDS: Epoch = 6;
 /// The same for the files that the controllers start with. They do not serve meanwhile.
 const START_LEAD_SECONDS: Epoch = 3;
 /// And a second later for each this many customer rows.
@@ -373,9 +373,14 @@ pub(crate) fn check_room(plans: &Plans, plan: &Plan, at: Time) -> Result<(), Rej
     has_room.then_some(()).ok_or(Rejection::TooFrequent)
 }
 
-/// Has a plan take effect at least `lead` seconds from now.
-fn push(plans: &mut Plans, plan: Plan, lead: Epoch, queue: Queue, at: Time) {
-    let earliest = at.epoch() + lead + (plan.customers.rows().len() / ROWS_A_SECOND) as Epoch;
+/// The seconds from a plan's commit until it takes effect.
+pub(crate) fn lead(plan: &Plan, least: Epoch) -> Epoch {
+    least + (plan.customers.rows().len() / ROWS_A_SECOND) as Epoch
+}
+
+/// Has a plan take effect no sooner than `least` seconds from now.
+fn push(plans: &mut Plans, plan: Plan, least: Epoch, queue: Queue, at: Time) {
+    let earliest = at.epoch() + lead(&plan, least);
     let ahead = plans.newest().from;
     let waits = queue == Queue::Always || ahead <= at.epoch() + LONGEST_LEAD_SECONDS;
     let plan = Plan { from: if waits { earliest.max(ahead) } else { earliest }, ..plan };

@@ -153,11 +153,7 @@ impl State {
         let mut names = self.registry.tenure.newcomers(earlier, newest);
         // Minutes and records outlive a restore, which forgets whose they were.
         names.values_mut().for_each(|since| *since = self.restored_at.map_or(0, Time::epoch).max(*since));
-        let by = Actor { name: "the controllers".into(), digest: None };
-        for token in self.access.give_names(names) {
-            let comment = "its customer's name has gone to a new customer".into();
-            self.access.record(Deed { comment, ..Deed::new(&by, "revoke-token", token) }, at);
-        }
+        self.access.give_names(names, at);
     }
 
     fn begin_plans(&mut self, at: Time) {
@@ -169,7 +165,7 @@ impl State {
         if std::mem::replace(&mut self.lineage, lineage) == lineage {
             return;
         }
-        let by = Actor { name: "the controllers".into(), digest: None, key: None };
+        let by = Actor::controllers();
         let subject = match self.registry.version() {
             0 => format!("lineage {lineage}, with no backup"),
             version => format!("lineage {lineage}, from a backup of plan {version}"),

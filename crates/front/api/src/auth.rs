@@ -77,7 +77,7 @@ impl Gate {
             let (name, role) = (FOLDER_NAMES[place].into(), FolderTokens::PRIVILEGES[place]);
             return Ok(Caller::new(name, role, None));
         }
-        let token = self.controller.access(|access| access.token(digest).cloned());
+        let token = self.controller.access(|access| access.token_in_effect(digest));
         match token.filter(|token| !token.has_expired(self.controller.now())).ok_or(Error::Unauthorized)? {
             Token { name, privilege, terms, .. } if terms.groups.is_empty() => {
                 Ok(Caller::new(name, privilege, terms.customer))
@@ -184,7 +184,11 @@ pub(crate) async fn authorize(
     let only_reads = needed == Privilege::Viewer
         || request.method().is_safe()
         || query.any(|(name, value)| name == "dry_run" && value == "true");
-    request.extensions_mut().insert(Actor { name: caller.name.clone(), digest: Some(claim.digest.clone()) });
+    request.extensions_mut().insert(Actor {
+        name: caller.name.clone(),
+        digest: Some(claim.digest.clone()),
+        key: None,
+    });
     request.extensions_mut().insert(caller.role);
     request.extensions_mut().insert(caller.clone());
     let response = next.run(request).await;

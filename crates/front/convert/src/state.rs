@@ -13,11 +13,13 @@ use crate::v060::rules::Packed;
 pub(crate) fn state(mut old: State) -> impl Serialize {
     old.ledger.journal.pages.iter_mut().for_each(|page| repack::<_, Event>(&mut page.events));
     old.access.log.pages.iter_mut().for_each(|page| repack::<_, Entry>(&mut page.packed));
+    // A plan's meaning is the digest of its bytes. Should those change, it must be worked out again, and the caches converted.
+    let registry = by_position::<Registry>(&old.registry);
+    let access = same::<Access>(&old.access).with_names_of(&registry);
     fields! {
-        // A plan's meaning is the digest of its bytes. Should those change, it must be worked out again, and the caches converted.
-        registry: by_position::<Registry>(&old.registry),
+        registry: registry,
         ledger: same::<Ledger>(&old.ledger),
-        access: same::<Access>(&old.access),
+        access: access,
         lineage: old.lineage,
         first_plan: old.first_plan,
         restored_at: old.restored_at,

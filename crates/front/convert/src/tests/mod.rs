@@ -58,12 +58,18 @@ fn assert_alike(replayed: &Value, released: &Value, unkept: &[&str], path: &str)
 
 #[test]
 fn the_logs_of_0_3_0_lead_to_its_snapshots() {
-    assert_replayed_as_released(include_bytes!("histories-0.3.0.zst"), &["notes", "tenure", "barrier"]);
+    assert_replayed_as_released(
+        include_bytes!("histories-0.3.0.zst"),
+        &["notes", "tenure", "namesakes", "barrier"],
+    );
 }
 
 #[test]
 fn the_logs_of_0_4_0_lead_to_its_snapshots() {
-    assert_replayed_as_released(include_bytes!("histories-0.4.0.zst"), &["notes", "tenure", "revoked"]);
+    assert_replayed_as_released(
+        include_bytes!("histories-0.4.0.zst"),
+        &["notes", "tenure", "namesakes", "revoked"],
+    );
 }
 
 #[test]

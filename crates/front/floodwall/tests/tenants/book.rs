@@ -106,8 +106,7 @@ impl Book {
             let number = self.floods.len() as u8 + 30;
             let has_nested = self.rows.keys().any(|it| it != row && row.contains(it));
             let place = u32::from(number) + if has_nested { 128 } else { 0 };
-            let (host, source) =
-                ((row.addr().to_bits() + place).into(), [100, number, 0, 1].into());
+            let (host, source) = ((row.addr().to_bits() + place).into(), [100, number, 0, 1].into());
             self.floods.push(Flood { victim, host, source, heirs: vec![victim] });
         }
         &self.floods[first..]
