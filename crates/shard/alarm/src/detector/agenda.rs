@@ -1,6 +1,8 @@
 //! The targets to judge. Those that are due take turns by row, so that a storm on one row cannot hold up another.
 //! A storm on thousands of rows makes that round long, so every third turn goes to the row that fell due last.
-//! Targets whose flood is proved already have a round of their own, which gets one turn in four while others wait.
+//!
+//! Each [`Kind`] of work has a round of its own. The rounds share the replica's time by what their judgements cost, so no
+//! amount of one kind holds up another, and none starves.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -10,15 +12,68 @@ use ipnet::IpNet;
 
 use super::track::{Test, Track};
 use super::tree::{Node, Tree};
-use crate::is_host;
+use crate::{TARGETS, is_host};
+
+/// A host's judgement usually costs less than reading so many shares. That is the unit of [`Turn::weight`].
+pub(super) const USUAL_COST: usize = 2000;
+/// A wider target's weighs at least this much.
+const WIDE: usize = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    /// A target that may have a new flood.
+    New,
+    /// The same, if its judgements are dear.
+    Dear,
+    /// A target whose flood is proved already.
+    Proved,
+    /// One whose judgements cost more than usual, and that is [only near its limit](Track::is_calm).
+    Calm,
+    /// A proof that no rule has answered.
+    Repeat,
+}
+
+impl Kind {
+    const ALL: [Self; 5] = [Self::New, Self::Dear, Self::Proved, Self::Calm, Self::Repeat];
+
+    fn of(track: &Track, now: Time) -> Self {
+        match track.cost / USUAL_COST {
+            _ if !track.covered(Test::Chosen).is_empty() => Self::Proved,
+            1.. if track.is_calm(now) => Self::Calm,
+            TARGETS.. => Self::Dear,
+            _ => Self::New,
+        }
+    }
+
+    /// While both wait, new floods get this many times its time.
+    fn patience(self) -> usize {
+        match self {
+            Self::New | Self::Dear => 1,
+            Self::Proved => 3,
+            Self::Calm | Self::Repeat => 7,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Turn {
+    pub(super) target: IpNet,
+    pub(super) due: Time,
+    pub(super) kind: Kind,
+    /// What its judgement is expected to cost.
+    pub(super) weight: usize,
+}
 
 /// An entry counts only if its track is still due then.
 #[derive(Default)]
 pub(super) struct Agenda {
     coming: BinaryHeap<Reverse<(Time, IpNet)>>,
-    /// Of the targets with no proved flood, and of the others.
-    rounds: [Round; 2],
-    turn: u8,
+    /// When each unanswered crossing is due again.
+    repeats: BinaryHeap<Reverse<(Time, IpNet)>>,
+    /// By kind, for all but those.
+    rounds: [Round; 4],
+    /// By kind: how far it is ahead of its share.
+    leads: [usize; 5],
 }
 
 #[derive(Default)]
@@ -48,39 +103,81 @@ impl Agenda {
         self.coming.push(Reverse((due, target)));
     }
 
-    pub(super) fn due(&self) -> Option<Time> {
-        let waiting = self.rounds.iter().find_map(|round| round.waiting.values().next()?.front());
-        waiting.or(self.coming.peek().map(|next| &next.0)).map(|(due, _)| *due)
+    pub(super) fn add_repeat(&mut self, target: IpNet, due: Time) {
+        self.repeats.push(Reverse((due, target)));
     }
 
-    /// How many hosts with no proved flood are left over from the last batch.
+    /// About how many proofs no rule has answered.
+    pub(super) fn unanswered(&self) -> usize {
+        self.repeats.len()
+    }
+
+    pub(super) fn due(&self) -> Option<Time> {
+        let waiting = self.rounds.iter().find_map(|round| round.waiting.values().next()?.front());
+        let later = [&self.coming, &self.repeats].into_iter().filter_map(|heap| Some(&heap.peek()?.0));
+        waiting.or(later.min()).map(|(due, _)| *due)
+    }
+
+    /// How many hosts that may have a new flood are left over from the last batch.
     pub(super) fn unjudged(&self) -> usize {
-        self.rounds[0].hosts
+        self.rounds[Kind::New as usize].hosts + self.rounds[Kind::Dear as usize].hosts
     }
 
     /// Takes the next target that is due.
-    pub(super) fn pop(&mut self, tree: &mut Tree, now: Time) -> Option<IpNet> {
-        while let Some(Reverse((due, target))) = self.coming.peek().copied().filter(|next| next.0.0 <= now) {
-            self.coming.pop();
+    pub(super) fn pop(&mut self, tree: &mut Tree, now: Time) -> Option<Turn> {
+        while let Some((due, target)) = pop_due(&mut self.coming, now) {
             if let Some(Node { row, track: Some(track), .. }) = tree.nodes.get(&target)
                 && track.due == Some(due)
             {
-                let round = &mut self.rounds[usize::from(!track.covered(Test::Chosen).is_empty())];
+                let round = &mut self.rounds[Kind::of(track, now) as usize];
                 let waiting = round.waiting.entry(*row).or_default();
                 round.new.extend(waiting.is_empty().then_some(*row));
                 waiting.push_back((due, target));
                 round.hosts += usize::from(is_host(target));
             }
         }
+        let mut kinds = Kind::ALL;
+        kinds.sort_by_key(|kind| self.leads[*kind as usize]);
+        let turn = kinds.into_iter().find_map(|kind| self.pop_of(kind, tree, now))?;
+        let passed = self.leads[turn.kind as usize];
+        self.leads = self.leads.map(|lead| lead.saturating_sub(passed));
+        self.leads[turn.kind as usize] = turn.weight * turn.kind.patience();
+        Some(turn)
+    }
+
+    fn pop_of(&mut self, kind: Kind, tree: &mut Tree, now: Time) -> Option<Turn> {
         loop {
-            self.turn = (self.turn + 1) % 4;
-            let first = usize::from(self.turn == 0);
-            let (due, target) = self.rounds[first].pop().or_else(|| self.rounds[1 - first].pop())?;
-            if tree.track(target).and_then(|track| track.due.take_if(|planned| *planned == due)).is_some() {
-                return Some(target);
+            let (due, target) = match kind {
+                Kind::Repeat => pop_due(&mut self.repeats, now)?,
+                _ => self.rounds[kind as usize].pop()?,
+            };
+            let Some(track) = tree.track(target) else { continue };
+            let counts = match kind {
+                Kind::Repeat => track.proved.iter().flatten().any(|proved| proved.repeat_at <= now),
+                _ => track.due.take_if(|planned| *planned == due).is_some(),
+            };
+            if counts {
+                let weight = (track.cost / USUAL_COST).max(if is_host(target) { 1 } else { WIDE });
+                return Some(Turn { target, due, kind, weight });
             }
         }
     }
+
+    /// A target that there was no time for goes first in its row.
+    pub(super) fn put_back(&mut self, turn: Turn, row: IpNet, track: &mut Track, now: Time) {
+        let round = &mut self.rounds[Kind::of(track, now) as usize];
+        let waiting = round.waiting.entry(row).or_default();
+        if waiting.is_empty() {
+            round.new.push_front(row);
+        }
+        waiting.push_front((*track.due.insert(turn.due), turn.target));
+        round.hosts += usize::from(is_host(turn.target));
+    }
+}
+
+fn pop_due(heap: &mut BinaryHeap<Reverse<(Time, IpNet)>>, now: Time) -> Option<(Time, IpNet)> {
+    heap.peek().filter(|Reverse((due, _))| *due <= now)?;
+    heap.pop().map(|Reverse(next)| next)
 }
 
 impl Round {

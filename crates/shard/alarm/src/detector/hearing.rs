@@ -2,6 +2,9 @@
 //!
 //! A judgement changes only its target's track, and of other tracks it reads only the narrower ones. So the targets of one
 //! prefix length can be judged side by side, each with its track taken out of the tree.
+//!
+//! No alarm is read during a batch, so its cost is bounded twice. It is filled by what its targets have lately cost. And it is
+//! dealt into *hands*, each of which stops once it has cost far more than that. Neither depends on how many threads there are.
 
 use std::cmp::Reverse;
 
@@ -9,14 +12,17 @@ use floodwall_model::{Crossing, Time};
 use ipnet::IpNet;
 use itertools::Itertools;
 
+use super::agenda::{Kind, Turn, USUAL_COST};
 use super::track::Track;
-use super::{Detector, WORK_PER_POLL};
+use super::{Detector, WORK_PER_POLL, meter};
 use crate::{TARGETS, spread};
 
-/// A batch has this many hosts at most: usually, and in haste, when a poll has only one.
+/// A batch has this weight at most: usually, and in haste, when a poll has only one.
 const BATCH: [usize; 2] = [768, 8];
-/// A wider target takes the place of this many.
-const WIDE: usize = 4;
+/// A hand that has cost this much more than was expected judges no more.
+const OVERSPENT: usize = 2 * TARGETS * USUAL_COST;
+/// A calm target that has waited this long is one of too many, and is judged in haste.
+const OVERDUE_MS: i64 = 250;
 /// A poll has so many times the work while a storm's victims wait to be judged.
 const IN_STORM: usize = 5;
 
@@ -35,6 +41,9 @@ pub(super) struct Hearing {
     /// Its flood is over, and its past may support no other.
     pub(super) forgets_past: bool,
     again_at: Option<Time>,
+    turn: Turn,
+    /// What its shares and its tests have cost together, once it has been judged.
+    cost: Option<usize>,
 }
 
 impl Hearing {
@@ -44,60 +53,63 @@ impl Hearing {
     }
 }
 
-fn weight(target: IpNet) -> usize {
-    if target.prefix_len() == target.max_prefix_len() { 1 } else { WIDE }
-}
-
 impl Detector {
     /// Judges what is due, up to one poll's work.
     pub(super) fn judge_due(&mut self) -> Vec<Crossing> {
-        let (mut found, mut work) = (Vec::new(), 0);
+        let mut found = Vec::new();
         let polls = if self.is_taking_in_storm() && self.agenda.unjudged() > 0 { IN_STORM } else { 1 };
-        let most = if self.is_in_haste() { 1 } else { polls * WORK_PER_POLL };
-        while work < most {
+        let until = self.cost + if self.is_in_haste() { 1 } else { polls * WORK_PER_POLL };
+        while self.cost < until {
             let mut batch = self.next_batch();
             if batch.is_empty() {
                 break;
             }
-            batch.sort_by_key(|target| Reverse(target.prefix_len()));
-            for alike in batch.chunk_by(|one, next| one.prefix_len() == next.prefix_len()) {
-                let mut hearings = alike.iter().filter_map(|target| self.open(*target)).collect_vec();
-                spread(&mut hearings, TARGETS / weight(alike[0]), |hearing| self.judge(hearing));
-                work += hearings.into_iter().map(|hearing| self.close(hearing, &mut found)).sum::<usize>();
+            batch.sort_by_key(|turn| Reverse(turn.target.prefix_len()));
+            for alike in batch.chunk_by(|one, next| one.target.prefix_len() == next.target.prefix_len()) {
+                let mut hearings = alike.iter().filter_map(|turn| self.open(*turn)).collect_vec();
+                self.hear(&mut hearings);
+                let unheard = hearings.extract_if(.., |hearing| hearing.cost.is_none()).collect_vec();
+                unheard.into_iter().rev().for_each(|hearing| self.adjourn(hearing));
+                hearings.into_iter().for_each(|hearing| self.close(hearing, &mut found));
             }
         }
-        self.work += work;
         found
     }
 
-    fn next_batch(&mut self) -> Vec<IpNet> {
-        let (mut batch, mut size) = (Vec::new(), 0);
-        while size < BATCH[usize::from(self.is_in_haste())]
-            && let Some(target) = self.agenda.pop(&mut self.tree, self.now).or_else(|| self.next_repeat())
+    fn next_batch(&mut self) -> Vec<Turn> {
+        let (mut batch, mut weight) = (Vec::new(), 0);
+        while weight < BATCH[usize::from(self.is_in_haste())]
+            && let Some(turn) = self.agenda.pop(&mut self.tree, self.now)
         {
-            size += weight(target);
-            batch.push(target);
+            weight += turn.weight;
+            batch.push(turn);
         }
         batch
     }
 
-    fn next_repeat(&mut self) -> Option<IpNet> {
-        let now = self.now;
-        loop {
-            let Reverse((_, target)) = self.repeats.peek().copied().filter(|next| next.0.0 <= now)?;
-            self.repeats.pop();
-            let mut proofs = self.tree.track(target).into_iter().flat_map(|it| it.proved.iter().flatten());
-            if proofs.any(|proved| proved.repeat_at <= now) {
-                return Some(target);
+    fn hear(&self, hearings: &mut [Hearing]) {
+        let weight: usize = hearings.iter().map(|hearing| hearing.turn.weight.min(TARGETS)).sum();
+        let count = weight.div_ceil(TARGETS);
+        let mut hands = (0..count).map(|_| Vec::new()).collect_vec();
+        hearings.iter_mut().enumerate().for_each(|(nth, hearing)| hands[nth % count].push(hearing));
+        spread(&mut hands, 1, |hand| {
+            let mut overspent = 0;
+            for hearing in hand {
+                let tests = meter::measure(|| self.judge(hearing));
+                overspent += hearing.cost.insert(tests + hearing.work).saturating_sub(hearing.track.cost);
+                if overspent >= OVERSPENT {
+                    break;
+                }
             }
-        }
+        });
     }
 
-    fn open(&mut self, target: IpNet) -> Option<Hearing> {
-        let track = self.tree.nodes.get_mut(&target)?.track.take()?;
+    fn open(&mut self, turn: Turn) -> Option<Hearing> {
+        let mut track = self.tree.nodes.get_mut(&turn.target)?.track.take()?;
+        track.is_hurried = turn.kind == Kind::Calm && self.now.ms_since(turn.due) >= OVERDUE_MS;
         let (found, work, new_proofs, repeats, has_other_proofs, forgets_past, again_at) = Default::default();
         Some(Hearing {
-            target,
+            target: turn.target,
             track,
             found,
             work,
@@ -106,16 +118,24 @@ impl Detector {
             has_other_proofs,
             forgets_past,
             again_at,
+            turn,
+            cost: None,
         })
     }
 
-    /// Returns the work that was done.
-    fn close(&mut self, mut hearing: Hearing, found: &mut Vec<Crossing>) -> usize {
-        let target = hearing.target;
+    fn adjourn(&mut self, hearing: Hearing) {
+        let node = &mut self.tree.nodes[&hearing.target];
+        self.agenda.put_back(hearing.turn, node.row, node.track.insert(hearing.track), self.now);
+    }
+
+    fn close(&mut self, mut hearing: Hearing, found: &mut Vec<Crossing>) {
+        let (target, cost) = (hearing.target, hearing.cost.unwrap_or(0));
         let track = self.tree.nodes[&target].track.insert(hearing.track);
+        track.note_cost(cost);
+        (self.work, self.cost) = (self.work + hearing.work, self.cost + cost);
         hearing.again_at.into_iter().for_each(|due| self.agenda.add(target, track, due));
         self.recall.handle_judged(target, track, self.collectors.whole_from);
-        self.repeats.extend(hearing.repeats.into_iter().map(|due| Reverse((due, target))));
+        hearing.repeats.into_iter().for_each(|due| self.agenda.add_repeat(target, due));
         self.new_proofs += hearing.new_proofs;
         found.append(&mut hearing.found);
         if hearing.forgets_past
@@ -126,6 +146,5 @@ impl Detector {
         if hearing.has_other_proofs {
             self.choose_totals(target);
         }
-        hearing.work
     }
 }

@@ -218,7 +218,13 @@ impl Detector {
         self.keep_proof(hearing, test, crossing);
         let from = from.max(self.floor(target, row, test));
         Finding {
-            verdict: prove_with(self.effort(), &finding.shares, from, &test.limits(row, target), classes),
+            verdict: prove_with(
+                self.effort(&hearing.track),
+                &finding.shares,
+                from,
+                &test.limits(row, target),
+                classes,
+            ),
             ..finding
         }
     }
@@ -237,7 +243,7 @@ impl Detector {
         let (shares, _) = self.shares(Case { ruled_out: RuledOut::default(), ..case }, from);
         let Case { target, row, .. } = case;
         let verdict = prove_with(
-            self.effort(),
+            self.effort(case.track),
             &shares,
             from.max(case.floor),
             &case.test.limits(row, target),
@@ -280,7 +286,7 @@ impl Detector {
         let from = if is_short { case.floor } else { from.max(case.floor) };
         let limits = case.test.limits(case.row, case.target);
         let try_on = |(shares, read): (Vec<Share>, usize), from: Slice| Finding {
-            verdict: prove_with(self.effort(), &shares, from, &limits, matched),
+            verdict: prove_with(self.effort(case.track), &shares, from, &limits, matched),
             work: read + extent(&shares, from).len() + LOOK,
             shares,
         };
@@ -315,8 +321,13 @@ impl Detector {
         let from = case.floor.max(self.slice(self.now) - USUAL_REACH - SECOND);
         if case.track.level == Level::Host {
             let (shares, read) = self.shares(case, from);
-            let verdict =
-                prove_with(self.effort(), &shares, from, &case.test.limits(case.row, case.target), matched);
+            let verdict = prove_with(
+                self.effort(case.track),
+                &shares,
+                from,
+                &case.test.limits(case.row, case.target),
+                matched,
+            );
             if verdict.proof.is_some() {
                 return Finding { verdict, work: read + LOOK, shares };
             }

@@ -20,6 +20,7 @@ mod judge;
 mod log;
 mod matches;
 mod merge;
+mod meter;
 mod outline;
 mod plans;
 mod postponed;
@@ -40,8 +41,7 @@ mod tree;
 mod warmth;
 mod watchlist;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use floodwall_model::{ClassSet, Crossing, Level, Plan, Plans, Row, RowId, ShardId, Time};
@@ -109,8 +109,6 @@ pub struct Detector {
     described: foldhash::HashMap<IpNet, shapes::Described>,
     reviews: matches::Reviews,
     recall: recall::Recall,
-    /// When each unanswered crossing is due again. These wait while any new flood may be on the agenda.
-    repeats: BinaryHeap<Reverse<(Time, IpNet)>>,
     /// Each node, with the time of its next folding.
     foldings: VecDeque<(Time, IpNet)>,
     /// The ruled prefixes that stay watched however quiet they are.
@@ -131,6 +129,7 @@ pub struct Detector {
     aged_at: Time,
     new_proofs: u64,
     work: usize,
+    cost: usize,
 }
 
 impl Detector {
@@ -157,7 +156,6 @@ impl Detector {
             described: Default::default(),
             reviews: Default::default(),
             recall: Default::default(),
-            repeats: BinaryHeap::new(),
             foldings: VecDeque::new(),
             read: BTreeSet::new(),
             pieces: Vec::new(),
@@ -172,6 +170,7 @@ impl Detector {
             aged_at: now,
             new_proofs: 0,
             work: 0,
+            cost: 0,
         }
     }
 
@@ -340,6 +339,11 @@ impl Detector {
         self.work
     }
 
+    /// What they have cost with their tests, in the time that reading one share takes.
+    pub fn cost(&self) -> usize {
+        self.cost
+    }
+
     /// How many prefixes it has asked the collectors to watch.
     pub fn watched(&self) -> usize {
         self.watchlist.len()
@@ -362,8 +366,7 @@ impl Detector {
 
     /// When there is next something to do, even if no alarm comes.
     pub fn due(&self) -> Option<Time> {
-        let repeat = self.repeats.peek().map(|Reverse((due, _))| *due);
-        [self.agenda.due(), repeat, self.watchlist.due(), self.reviews.due(), self.customers.due()]
+        [self.agenda.due(), self.watchlist.due(), self.reviews.due(), self.customers.due()]
             .into_iter()
             .flatten()
             .min()

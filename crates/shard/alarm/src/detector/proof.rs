@@ -14,6 +14,7 @@ use floodwall_wire::alarm::SLICE_MS;
 use itertools::Itertools;
 
 use super::log::TENTH;
+use super::meter;
 use super::series::{Age, Amount, Grade, Series, Share, Slice, extent, units};
 use super::sure::Sure;
 use crate::SECOND;
@@ -368,6 +369,7 @@ pub(super) fn seconds(slices: Slice) -> f64 {
 
 /// The greater of the two units' evidence against chance, given the target's usual worths.
 pub(super) fn evidence(amount: Amount, usual: [f64; 2], units: [f64; 2], seconds: f64) -> f64 {
+    meter::count(meter::TEST);
     let [packets, bytes] =
         [0, 1].map(|unit| amount.0[unit].evidence_after(usual[unit], units[unit], seconds));
     packets.max(bytes)

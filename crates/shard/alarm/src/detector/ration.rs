@@ -48,8 +48,8 @@ impl Detector {
         self.ration.is_on || self.now < self.ration.hasty_until
     }
 
-    pub(super) fn effort(&self) -> Effort {
-        if self.is_in_haste() { Effort::HASTY } else { Effort::FULL }
+    pub(super) fn effort(&self, track: &Track) -> Effort {
+        if self.is_in_haste() || track.is_hurried { Effort::HASTY } else { Effort::FULL }
     }
 
     /// How old the newest alarm is.

@@ -12,7 +12,7 @@ use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use ipnet::IpNet;
 
-use super::CollectorId;
+use super::{CollectorId, meter};
 use crate::SECOND;
 
 /// A slice's number, counted from a whole second near the detector's start.
@@ -261,6 +261,7 @@ impl Series {
             let end = &mut before[place((share.last + 1).min(range.end)) + 1];
             *end = *end - each;
         }
+        meter::count(2 * before.len());
         let (mut rate, mut sum) = (Amount::default(), Amount::default());
         for place in &mut before {
             rate += *place;

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use itertools::Itertools;
 
+use super::meter;
 use super::series::{Amount, Series, Share, Slice};
 
 /// The samples with up to some slack, and more than the band before.
@@ -50,6 +51,7 @@ impl Sure {
     /// The least that a span holds. It must end inside the range.
     #[inline]
     pub(super) fn span(&self, end: Slice, length: Slice) -> Amount {
+        meter::count(1 + self.bands.len());
         let bands = self.bands.iter().take_while(|band| band.slack <= length);
         bands.fold(self.exact.span(end, length), |sum, band| {
             sum + (band.closed.before(end) - band.opened.before(end - length))

@@ -46,7 +46,8 @@ impl Detector {
             is_heavy || self.mutes_until.is_some() || self.spares.allow_totals(have_begun, self.now);
         let may = has_totals && is_allowed && (target == target.addr().into() || holds_no_other());
         let track = self.tree.track(target).filter(|track| may && !track.is_quiet);
-        let is_storm = self.repeats.len() > STORM || self.watchlist.is_plain(target) || self.ration.is_on;
+        let is_storm =
+            self.agenda.unanswered() > STORM || self.watchlist.is_plain(target) || self.ration.is_on;
         let classes = |track: &mut Track| {
             if is_storm || track.excerpt.is_some() { track.covered(Test::Chosen) } else { track.matched }
         };

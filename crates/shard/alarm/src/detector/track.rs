@@ -8,6 +8,7 @@ use floodwall_model::{Class, ClassLimit, ClassSet, Crossing, Level, Limit, Row, 
 use floodwall_wire::alarm::Tag;
 use ipnet::IpNet;
 
+use super::agenda::USUAL_COST;
 use super::bucket::{Bucket, Shape};
 use super::choice::Choice;
 use super::excerpts::Excerpt;
@@ -34,6 +35,11 @@ const PATIENCE_MS: i64 = 500;
 
 /// Steady traffic under the limit does not fill this, even as totals, and a lasting flood does.
 const LOUD: Shape = Shape::new(0.9, 0.7);
+
+/// A target surges while it has had so many seconds' worth more than its limit allows. No more than twice that is remembered.
+const SURGE: f32 = 1.5;
+/// A flood may lie in a backfill, so a target is not calm for this long after one.
+const NEW_MS: i64 = 2000;
 
 /// Which of a row's limits are applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +118,12 @@ pub(super) struct Track {
     pub(super) not_before: Time,
     /// When it is on the agenda for.
     pub(super) due: Option<Time>,
+    /// What its next judgement may be expected to cost.
+    pub(super) cost: usize,
+    /// Its present one has fewer tests.
+    pub(super) is_hurried: bool,
+    /// By how many seconds' worth its arrivals were ahead of its limit, and when.
+    surplus: (f32, Time),
 }
 
 impl Track {
@@ -142,7 +154,27 @@ impl Track {
             judged_at: now,
             not_before: now,
             due: None,
+            cost: 0,
+            is_hurried: false,
+            surplus: (0.0, now),
         }
+    }
+
+    /// A cheap judgement may lie between two dear ones, and a hurried one says little of a full one.
+    pub(super) fn note_cost(&mut self, cost: usize) {
+        self.cost = cost.max(if std::mem::take(&mut self.is_hurried) { self.cost } else { self.cost / 2 });
+    }
+
+    #[inline]
+    fn surplus(&self, now: Time) -> f32 {
+        (self.surplus.0 - now.ms_since(self.surplus.1) as f32 * 1e-3).max(0.0)
+    }
+
+    /// Whether nothing points to a flood: it has been watched for a while, and its traffic has not run far ahead of its limit.
+    pub(super) fn is_calm(&self, now: Time) -> bool {
+        now.ms_since(self.filled_at) >= NEW_MS
+            && self.surplus(now) < SURGE
+            && self.waits_since.iter().all(Option::is_none)
     }
 
     /// The classes of its traffic that its rule or its proofs answer for, and that wider targets therefore need not.
@@ -197,6 +229,16 @@ impl Track {
         self.headroom -= load * share.part_in_a_second();
         if self.excess.0.pour(load, self.excess.1, now) || share.first() - SECOND < self.judged_from {
             self.judged_at = Time(i64::MIN);
+        }
+        let before = self.surplus(now);
+        if !is_backfill {
+            self.surplus = ((before + load * share.part_in_a_second()).min(2.0 * SURGE), now);
+        }
+        if (before..self.surplus.0).contains(&SURGE)
+            && let Some(due) = self.due.filter(|due| *due < now && self.cost >= USUAL_COST)
+        {
+            // It may be waiting among the calm ones. A sooner time gives it a new place.
+            return Some(due.plus_ms(-1));
         }
         let must = self.headroom < 0.0 || share.first() - SECOND < self.judged_from;
         must.then(|| self.judged_at.plus_ms(PATIENCE_MS).max(self.not_before))

@@ -25,5 +25,6 @@ mod services;
 mod shedding;
 mod slack;
 mod spares;
+mod turns;
 mod unsure;
 mod width;
