@@ -33,6 +33,8 @@ pub struct Beat {
     pub silent: Vec<NodeName>,
     /// It has too little processor time, so those may only be waiting in its inbox.
     pub is_rationed: bool,
+    /// The collectors and controllers to which it has no connection.
+    pub unreached: Vec<NodeName>,
     /// Every window that it holds, with a standing for those that have stopped changing.
     pub windows: Vec<(Epoch, Option<CopyStanding>)>,
     /// Those that are complete.

@@ -229,6 +229,7 @@ impl Driver {
         floodwall_alarm::tend_helpers(self.turns.is_rationed(self.now().instant));
         self.turns.set_heavy(self.replica.is_counting_dear());
         self.replica.set_saved(self.archive.recently_saved());
+        self.replica.set_connected(|role| self.uplink.env.net.connected(role));
         self.replica.handle_tick(self.now());
         self.flush();
         if Arc::strong_count(&self.summarising) == 1 {

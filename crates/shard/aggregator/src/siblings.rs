@@ -29,6 +29,8 @@ const START_WAIT: Duration = Duration::from_secs(2);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// A sibling that is short of processor time may not be heard for this long.
 const SLOWEST_BEAT: Duration = Duration::from_secs(10);
+/// One that has sent no beat for this long judges nothing in time.
+const STALLED: Duration = Duration::from_secs(1);
 /// What a sibling says of the collectors' deltas is at most this old.
 const WORD_LAGS_BY: Duration = Duration::from_secs(3);
 /// The most copies on their way from one sibling: enough to keep a link between sites busy.
@@ -41,11 +43,20 @@ struct Sibling {
     remembers_from: Epoch,
     silent: Vec<NodeName>,
     is_rationed: bool,
+    unreached: Vec<NodeName>,
     /// Its connection has ended since.
     is_down: bool,
     windows: BTreeMap<Epoch, Option<CopyStanding>>,
     replicated: RangeSet<Epoch>,
     editions: BTreeMap<Epoch, [Edition; 2]>,
+}
+
+/// What this replica lacks itself, and so cannot hold against a sibling.
+pub(crate) struct Handicap<'a> {
+    pub(crate) silent: &'a [NodeName],
+    pub(crate) unreached: &'a [NodeName],
+    /// For how long messages wait in its inbox.
+    pub(crate) lag: Duration,
 }
 
 pub(crate) struct Siblings {
@@ -115,11 +126,13 @@ impl Siblings {
             .filter(move |(_, sibling)| now - sibling.heard_at < SILENCE)
     }
 
-    /// Whether a sibling runs, if perhaps slowly, and is not known to have lost any collector but these.
-    pub(crate) fn hears_all_but(&self, name: &NodeName, silent: &[NodeName], now: Instant) -> bool {
+    /// Whether rows can be left to a sibling: it runs, and has every collector and controller that this replica has.
+    pub(crate) fn can_act(&self, name: &NodeName, own: &Handicap<'_>, now: Instant) -> bool {
         self.members.get(name).and_then(Option::as_ref).is_some_and(|sibling| {
-            let hears = sibling.is_rationed || sibling.silent.iter().all(|it| silent.contains(it));
-            hears && !sibling.is_down && now - sibling.heard_at < SLOWEST_BEAT
+            let hears = sibling.is_rationed || sibling.silent.iter().all(|it| own.silent.contains(it));
+            let reaches = sibling.unreached.iter().all(|it| own.unreached.contains(it));
+            let runs = !sibling.is_down && now - sibling.heard_at < SLOWEST_BEAT.min(STALLED + own.lag);
+            hears && reaches && runs
         })
     }
 
@@ -195,6 +208,7 @@ impl Siblings {
             remembers_from,
             silent,
             is_rationed,
+            unreached: beat.unreached,
             is_down: false,
             windows: held,
             replicated,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwall_model::{Epoch, NodeName};
+use floodwall_model::{Epoch, NodeName, Role};
 use floodwall_sketch::Sketch;
 use floodwall_wire::delta::Ack;
 use floodwall_wire::query::{Backing, Status};
@@ -12,6 +12,7 @@ use rangemap::RangeSet;
 
 use super::{Output, Replica};
 use crate::Now;
+use crate::siblings::Handicap;
 use crate::window::Window;
 
 /// A window that has not changed for this long should be the same on every replica.
@@ -47,6 +48,15 @@ impl Replica {
     pub fn handle_down(&mut self, peer: &NodeName) {
         self.siblings.handle_down(peer);
         self.streams.known_id(peer).into_iter().for_each(|collector| self.detector.handle_lost(collector));
+    }
+
+    /// Says which peers of each role are connected now. Word of that through the inbox would come late to a replica that is behind.
+    pub fn set_connected(&mut self, connected: impl Fn(Role) -> Vec<NodeName>) {
+        self.unreached.clear();
+        for role in [Role::Collector, Role::Controller] {
+            let (members, connected) = (self.plans.newest().with_role(role), connected(role));
+            self.unreached.extend(members.map(|it| &it.name).filter(|it| !connected.contains(it)).cloned());
+        }
     }
 
     fn adopt(&mut self, epoch: Epoch, (copy, counts): (WindowCopy, Sketch), has_restarted: bool, now: Now) {
@@ -118,10 +128,13 @@ impl Replica {
         let done = self.minutes_done(now);
         let silent = collectors.iter().filter(|id| self.streams.is_silent(**id, now.instant));
         let silent: Vec<_> = silent.map(|id| self.streams.name(*id).clone()).collect();
+        let lag = Duration::from_millis(self.detector.lag_ms(now.time).unsigned_abs());
+        let own = Handicap { silent: &silent, unreached: &self.unreached, lag };
         let mut replicas = self.plans.newest().replicas(self.shard);
-        self.detector.set_siblings(std::array::from_fn(move |_| replicas.next()).map(|replica| {
-            replica.is_some_and(|it| self.siblings.hears_all_but(&it.name, &silent, now.instant))
-        }));
+        self.detector.set_siblings(
+            std::array::from_fn(move |_| replicas.next())
+                .map(|replica| replica.is_some_and(|it| self.siblings.can_act(&it.name, &own, now.instant))),
+        );
         let (is_rationed, leaves) = (self.is_rationed, self.detector.left_places());
         let has_news = std::mem::replace(&mut self.has_said_rationed, is_rationed) != is_rationed;
         let acks = self.streams.take_acks(self.arbiter.shared(), credit_bytes, replays, &done, has_news, now);
@@ -147,6 +160,7 @@ impl Replica {
             remembers_from: self.remembers_from(),
             silent,
             is_rationed,
+            unreached: self.unreached.clone(),
             windows: windows.collect(),
             complete: those(|window| window.status == Status::Complete),
             replicated: those(|window| window.backing >= Backing::Replicated),

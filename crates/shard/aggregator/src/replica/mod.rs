@@ -86,6 +86,8 @@ pub struct Replica {
     is_rationed: bool,
     /// Whether it was so at its last acknowledgements.
     has_said_rationed: bool,
+    /// The collectors and controllers to which it has no connection.
+    unreached: Vec<NodeName>,
     /// When it was last behind, and when it last handed out windows to be added up.
     behind_at: Option<Instant>,
     summed_at: Instant,
@@ -130,6 +132,7 @@ impl Replica {
             is_behind: false,
             is_rationed: false,
             has_said_rationed: false,
+            unreached: Vec::new(),
             behind_at: None,
             summed_at: now.instant,
             drafted: BTreeMap::new(),

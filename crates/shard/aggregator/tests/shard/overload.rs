@@ -276,6 +276,34 @@ fn a_rationed_replica_says_at_once_which_rows_it_leaves_and_takes_them_back_from
     assert!(outputs.any(|it| matches!(it, Output::Ack(_, ack) if ack.leaves == [false; 3])));
 }
 
+/// Whether a rationed replica leaves rows to its sibling, so long after a beat in which that had no connection to some nodes.
+fn leaves_rows(unreached: &[&str], is_connected_itself: bool, after_ms: i64) -> bool {
+    let mut rig = Rig::new();
+    rig.run_to(5_000);
+    let unreached = unreached.iter().map(|name| (*name).into()).collect();
+    let beat = Beat { is_rationed: true, unreached, ..rig.beat() };
+    rig.replica.handle_sibling(&"b".into(), Exchange::Beat(beat), at(5_000));
+    rig.replica.set_connected(|_| Vec::from_iter(is_connected_itself.then(|| "x".into())));
+    rig.replica.set_rationed(true);
+    let now = at(5_000 + after_ms);
+    let delta = rig.delta(now.time);
+    rig.replica.handle_delta(&"x".into(), delta, now);
+    rig.replica.handle_tick(now);
+    let leaves = |output| if let Output::Ack(_, ack) = output { Some(ack.leaves[1]) } else { None };
+    std::iter::from_fn(|| rig.replica.poll_output()).find_map(leaves).unwrap()
+}
+
+#[test]
+fn no_rows_are_left_to_a_sibling_that_lacks_a_controller_or_a_collector_which_this_replica_has() {
+    assert!(leaves_rows(&[], true, 100) && leaves_rows(&["x"], false, 100));
+    assert!(!leaves_rows(&["x"], true, 100) && !leaves_rows(&["controller"], true, 100));
+}
+
+#[test]
+fn no_rows_are_left_to_a_sibling_that_has_been_frozen_for_a_second() {
+    assert_eq!([900, 1100].map(|ms| leaves_rows(&[], true, ms)), [true, false]);
+}
+
 #[test]
 fn a_siblings_partial_window_does_not_take_the_place_of_deltas_that_have_been_acknowledged() {
     let mut rig = Rig::new();
