@@ -58,8 +58,8 @@ const SCARCE_MS: i64 = 300;
 const HUSH_MS: i64 = 4000;
 /// A row's count starts again when none of its targets has become warm for this long.
 const ROW_MS: i64 = 10_000;
-/// With so many watched, only a row's first target is added.
-const MOST_WATCHED: usize = 120_000;
+/// With so many watched, only a row's first target is added, and with so many none is. The whole list must fit one message.
+pub(super) const MOST_WATCHED: [usize; 2] = [120_000, 200_000];
 /// The most targets that wait. Any more ask again for as long as they are warm.
 const MOST_WAITING: usize = 1 << 18;
 /// So many plain watches get their descriptions at a time, with so long between.
@@ -217,8 +217,8 @@ impl Detector {
         let unjudged = if self.watchlist.is_scarce { self.agenda.unjudged() } else { 0 };
         let credit = credit.saturating_sub(unjudged).max(LEAST_CREDIT);
         match rank {
-            0 => self.watchlist.credit_out() < FIRST_CREDIT,
-            _ => self.watchlist.credit_out() < credit && self.watchlist.len() < MOST_WATCHED,
+            0 => self.watchlist.credit_out() < FIRST_CREDIT && self.watchlist.len() < MOST_WATCHED[1],
+            _ => self.watchlist.credit_out() < credit && self.watchlist.len() < MOST_WATCHED[0],
         }
     }
 

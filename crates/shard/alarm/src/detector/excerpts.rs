@@ -11,6 +11,7 @@ use floodwall_model::{ClassSet, Time};
 use ipnet::IpNet;
 
 use super::Detector;
+use super::admission::MOST_WATCHED;
 use super::track::{Test, Track};
 use super::watchlist::Watchlist;
 use crate::backfill_ms;
@@ -39,7 +40,7 @@ impl Detector {
     /// Takes up the excerpts that a sibling has asked for. They need no turn, since their sums come anyway.
     pub(super) fn adopt_excerpts(&mut self, excerpted: &[(IpNet, Time)]) {
         for (host, since) in excerpted.iter().copied() {
-            if self.tree.track(host).is_none() {
+            if self.tree.track(host).is_none() && self.watchlist.len() < MOST_WATCHED[0] {
                 self.open_excerpt(host, since, |watchlist| watchlist.take_credit(host));
             }
         }

@@ -174,8 +174,13 @@ impl Detector {
         if !is_total && tag.passes() && arrival.terms.marked_by < self.tree.nodes[place].marked_from {
             *tag = tag.marked(false, tag.is_hit());
         }
-        // A replica that is behind logs nothing of the floods that it has proved.
-        arrival.is_logged = !arrival.terms.is_stale || !(is_total || self.tree.is_covered(place, *tag));
+        // A replica that is behind logs nothing of the floods that it has proved, but for the totals of those that have no rule yet.
+        let is_unanswered = |track: &Track| track.proved[Test::Chosen as usize].is_some();
+        arrival.is_logged = match is_total {
+            _ if !arrival.terms.is_stale => true,
+            true => self.tree.nodes[place].track.as_ref().is_some_and(is_unanswered),
+            false => !self.tree.is_covered(place, *tag),
+        };
         arrival.place = place as u32;
     }
 

@@ -312,7 +312,10 @@ fn reach(second: &Range<Slice>) -> Range<Slice> {
     second.start - SECOND + 1..second.end
 }
 
-fn by_class<'a>(shares: impl Iterator<Item = &'a Share>, span: &Range<Slice>) -> Vec<(Class, Volume)> {
+pub(super) fn by_class<'a>(
+    shares: impl Iterator<Item = &'a Share>,
+    span: &Range<Slice>,
+) -> Vec<(Class, Volume)> {
     let mut amounts = [Amount::default(); Class::ALL.len()];
     shares.for_each(|share| amounts[share.tag.class() as usize] += share.within(span));
     volumes(Class::ALL.into_iter().zip(amounts))

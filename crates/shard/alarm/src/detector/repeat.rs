@@ -1,6 +1,7 @@
 //! Repeats a proof until a rule answers it, with the classes that still carry the flood.
 
 use floodwall_model::{Class, ClassSet, Crossing, Row};
+use floodwall_wire::alarm::TOTAL_SLICES;
 use ipnet::IpNet;
 
 use super::Detector;
@@ -8,8 +9,10 @@ use super::choice::{Flood, LEAST_RISE};
 use super::hearing::Hearing;
 use super::judge::USUAL_REACH;
 use super::proof::{Proof, seconds};
-use super::series::{Amount, Piece, Share, units};
+use super::reading::by_class;
+use super::series::{Amount, Piece, Share, Slice, units};
 use super::track::{Case, Proved, Test};
+use crate::SECOND;
 
 /// The first wait before a crossing is repeated. It doubles so many times.
 pub(super) const REPEAT: (i64, u32) = (250, 3);
@@ -87,13 +90,37 @@ impl Detector {
         let rest_ms = if test == Test::Chosen { 0 } else { (finding.work as i64 / ALERT.0).min(ALERT.1) };
         let (is_fresh, repeat_at) =
             (now.ms_since(crossing.arrived_at) <= FRESH_MS, now.plus_ms(rest_ms.max(REPEAT.0 << repeats)));
-        hearing.found.extend((is_fresh && is_current && !is_overtaken).then(|| crossing.clone()));
+        let sent = (is_fresh && is_current && !is_overtaken).then(|| self.at_present_size(case, &crossing));
+        hearing.found.extend(sent);
         hearing.track.proved[test as usize] =
             is_fresh.then(|| Box::new(Proved { crossing, repeat_at, repeats, is_overtaken, peaks }));
         hearing.repeats.extend(is_fresh.then_some(repeat_at));
         hearing.forgets_past |= !is_fresh && matched.is_empty() && test != Test::Spared;
         hearing.has_other_proofs |= !is_fresh;
         hearing.work += finding.work;
+    }
+
+    /// A first proof comes at about the limit, and totals renew none. But the budget goes by size, so a crossing shows the last
+    /// second of its totals if that is larger. It is no fresher for that.
+    fn at_present_size(&self, case: Case<'_>, crossing: &Crossing) -> Crossing {
+        let (step, heard) = (TOTAL_SLICES as Slice, self.slice(self.now.plus_ms(-self.lag_ms(self.now))));
+        let log = &self.tree.nodes[&case.target].log;
+        let ending_at = |end: Slice| {
+            let second = end - SECOND..end;
+            let totals = log.recent_in(second.clone()).filter(|piece| piece.source == Piece::TOTAL);
+            let traffic = by_class(totals.map(|piece| &piece.share), &second);
+            Crossing { span_end: self.time(end), traffic, ..crossing.clone() }
+        };
+        let load = |it: &Crossing| {
+            let counted =
+                it.traffic.iter().filter(|(class, _)| it.limit.classes.without(it.matched).contains(*class));
+            it.limit.limit.load(counted.map(|(_, volume)| *volume).sum())
+        };
+        // The newest totals may still be on their way.
+        let ends = [step, 0].map(|back| heard - heard.rem_euclid(step) - back);
+        let sized = ends.into_iter().filter(|_| case.test == Test::Chosen).map(ending_at);
+        sized
+            .fold(crossing.clone(), |best, next| if load(&next) > load(&best).max(1.0) { next } else { best })
     }
 
     /// A crossing's classes, less those that have left the flood since they were chosen.

@@ -16,7 +16,7 @@ use super::tree::Node;
 use crate::{SECOND, is_wide};
 
 /// With more unanswered proofs than this, a proved flood goes as totals until its proof is stale, and is then proved anew.
-/// So does one whose watch is plain or began with an excerpt, or whose replica is rationed.
+/// So does one whose watch is plain or began with an excerpt, or whose replica is behind.
 const STORM: usize = 2000;
 /// A flood with this many recent sums goes as totals at once, even if they are to be refused.
 const HEAVY: usize = 5000;
@@ -46,8 +46,10 @@ impl Detector {
             is_heavy || self.mutes_until.is_some() || self.spares.allow_totals(have_begun, self.now);
         let may = has_totals && is_allowed && (target == target.addr().into() || holds_no_other());
         let track = self.tree.track(target).filter(|track| may && !track.is_quiet);
-        let is_storm =
-            self.agenda.unanswered() > STORM || self.watchlist.is_plain(target) || self.ration.is_on;
+        let is_storm = self.agenda.unanswered() > STORM
+            || self.watchlist.is_plain(target)
+            || self.ration.is_on
+            || self.is_behind;
         let classes = |track: &mut Track| {
             if is_storm || track.excerpt.is_some() { track.covered(Test::Chosen) } else { track.matched }
         };

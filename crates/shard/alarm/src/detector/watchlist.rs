@@ -6,7 +6,7 @@ use std::ops::Range;
 use floodwall_model::{ClassSet, Time};
 use floodwall_wire::alarm::Watch;
 use foldhash::HashMap;
-use ipnet::{IpNet, Ipv4Net, Ipv6Net};
+use ipnet::IpNet;
 use itertools::Itertools;
 
 use super::warmth::LATENESS_MS;
@@ -16,8 +16,6 @@ use crate::is_host;
 const MOST_DESCRIBED: usize = 6000;
 /// A watch that is wider than a host takes this much credit.
 const WIDE_CREDIT: usize = 4;
-/// With more targets than this, a list costs the collectors more than it saves, and everything is watched.
-const MOST_TARGETS: usize = 1 << 17;
 /// The least time between two requests, by a replica's place in its shard. A request wakes every collector, and what any
 /// replica asks for is sent to all, so only one of them needs to be quick, and none is while it is rationed. In a storm all
 /// are, since totals wait for the last.
@@ -55,7 +53,6 @@ pub(super) struct Watchlist {
     is_urgent: bool,
     /// A flood that is to go as totals is sending very many sums.
     is_heavy: bool,
-    is_everything: bool,
     /// How late records have come, in this stretch of time and in the one before, and when this one began.
     late_seconds: ([u8; 2], Time),
     number: u32,
@@ -89,14 +86,14 @@ impl Watchlist {
 
     /// Totals will do for some classes of the backfill that has just been asked for.
     pub(super) fn total_past(&mut self, host: IpNet, classes: ClassSet) {
-        self.totalled_past.extend((!self.is_everything).then_some((host, classes)));
+        self.totalled_past.push((host, classes));
     }
 
     /// It comes back when the next request has been answered.
     pub(super) fn take_credit(&mut self, prefix: IpNet) {
-        self.is_urgent |= !self.is_everything;
+        self.is_urgent = true;
         let taken = if is_host(prefix) { 1 } else { WIDE_CREDIT };
-        self.credit = self.credit.map(|credit| credit + if self.is_everything { 0 } else { taken });
+        self.credit = self.credit.map(|credit| credit + taken);
     }
 
     pub(super) fn credit_out(&self) -> usize {
@@ -126,10 +123,8 @@ impl Watchlist {
 
     /// Asks for the sums of a wanted prefix from some time on.
     pub(super) fn ask(&mut self, prefix: IpNet, since: Time) {
-        if !self.is_everything {
-            self.changed.entry(prefix).and_modify(|asked| *asked = since.min(*asked)).or_insert(since);
-            self.is_urgent = true;
-        }
+        self.changed.entry(prefix).and_modify(|asked| *asked = since.min(*asked)).or_insert(since);
+        self.is_urgent = true;
     }
 
     /// Asks for a description of a prefix's last seconds. Its watch, if it has one, is then no longer plain.
@@ -149,7 +144,7 @@ impl Watchlist {
             self.wanted.insert(prefix, reasons - 1);
         } else {
             self.plain.remove(&prefix);
-            self.changed.extend((!self.is_everything).then_some((prefix, USUAL_BACKFILL)));
+            self.changed.insert(prefix, USUAL_BACKFILL);
         }
     }
 
@@ -196,15 +191,11 @@ impl Watchlist {
 
     /// For a collector that has just connected.
     pub(super) fn whole(&self) -> Watch {
-        let start: Vec<IpNet> = match self.is_everything {
-            true => vec![Ipv4Net::default().into(), Ipv6Net::default().into()],
-            false => self.wanted.keys().copied().sorted_unstable().collect(),
-        };
         Watch {
             number: self.number,
             replaces: true,
-            start: start.into_iter().map(|prefix| (prefix, USUAL_BACKFILL)).collect(),
-            plain: self.plain().filter(|_| !self.is_everything).collect(),
+            start: self.wanted.keys().sorted_unstable().map(|prefix| (*prefix, USUAL_BACKFILL)).collect(),
+            plain: self.plain().collect(),
             totalled: self.totalled.clone().into_iter().sorted_unstable_by_key(|(it, _)| *it).collect(),
             late_seconds: self.late_seconds(),
             ..Watch::default()
@@ -222,9 +213,7 @@ impl Watchlist {
 
     /// For every collector.
     pub(super) fn poll(&mut self, now: Time) -> Option<Watch> {
-        let is_everything = self.wanted.len() > MOST_TARGETS >> usize::from(self.is_everything);
-        let switches = std::mem::replace(&mut self.is_everything, is_everything) != is_everything;
-        if !switches && self.due().is_none_or(|due| (self.asked_at..due).contains(&now)) {
+        if self.due().is_none_or(|due| (self.asked_at..due).contains(&now)) {
             return None;
         }
         (self.number, self.asked_at, self.is_urgent) = (self.number + 1, now, false);
@@ -240,22 +229,17 @@ impl Watchlist {
             .collect();
         let (totalled_past, excerpts) =
             (std::mem::take(&mut self.totalled_past), std::mem::take(&mut self.excerpts));
-        Some(if switches {
-            self.whole()
-        } else {
-            let describe = std::mem::take(&mut self.undescribed);
-            Watch {
-                number: self.number,
-                replaces: false,
-                plain: start.iter().map(|(prefix, _)| *prefix).filter(|it| self.is_plain(*it)).collect(),
-                start,
-                totalled_past,
-                excerpts,
-                stop,
-                totalled,
-                describe,
-                late_seconds: self.late_seconds(),
-            }
+        Some(Watch {
+            number: self.number,
+            replaces: false,
+            plain: start.iter().map(|(prefix, _)| *prefix).filter(|it| self.is_plain(*it)).collect(),
+            start,
+            totalled_past,
+            excerpts,
+            stop,
+            totalled,
+            describe: std::mem::take(&mut self.undescribed),
+            late_seconds: self.late_seconds(),
         })
     }
 }

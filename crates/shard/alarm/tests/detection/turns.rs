@@ -16,7 +16,7 @@ const ONSET: i64 = 12_000;
 /// The replica has time for five polls a second.
 fn busy_shard() -> (Shard, Vec<IpAddr>) {
     let rows = vec![row("10.1.0.0/16", [20, 1 << 20, 1 << 30]), row("10.2.0.0/16", [100, 1 << 20, 1 << 30])];
-    let (mut shard, busy, mut all) = (Shard::with_collectors(rows, 1), hosts("10.1.0.0/24"), Vec::new());
+    let (mut shard, busy, mut all) = (Shard::with_collectors(rows, 1), hosts("10.1.0.0/23"), Vec::new());
     for (rate, turn_ms) in [(1000, 100), (2000, 250), (4096, 500), (4000, 1000), (8192, 1000), (4096, 0)] {
         let like = Sample { rate, ..sample(busy[0], Udp, START) };
         shard.sample_at_random(&busy, like, busy.len() as f64 * 14e3 / 6.0, 0..ONSET + 3000);
@@ -58,4 +58,29 @@ fn an_unanswered_proof_is_repeated_while_other_targets_always_wait() {
     shard.play_until(ONSET + 3000);
     let all = shard.all_crossings.iter().filter(|(_, it)| !it.is_refit()).count();
     assert!(0 < first && first < all, "{first} crossings, and then {all}");
+}
+
+#[test]
+fn a_replica_that_is_behind_tells_how_large_an_unanswered_flood_has_grown() {
+    let mut shard = shard();
+    (shard.commits, shard.stale_ms) = (false, 400);
+    shard.detector.set_behind(true);
+    shard.send(&victim(), Udp, 2000, 0..6000);
+    // The budget's last tenth takes ten times. The whole size needs a repeat after a whole second of totals.
+    for (ms, least) in [(2500, 10.0), (4500, 19.5)] {
+        shard.play_until(ms);
+        let loads = shard.all_crossings.iter().map(|(_, it)| it.limit.limit.load(it.volume()));
+        let largest = loads.fold(0.0, f64::max);
+        assert!((least..20.5).contains(&largest), "a flood of 20 times its limit was told as {largest}");
+    }
+}
+
+#[test]
+fn no_number_of_watches_makes_a_sum_of_every_record() {
+    let mut shard = Shard::with_collectors(vec![row("10.0.0.0/8", [100, 1 << 20, 1 << 30])], 1);
+    shard.detector.set_read(hosts("10.4.0.0/14").into_iter().take(140_000).map(Into::into).collect());
+    shard.play_until(-2900);
+    shard.send(&hosts("10.1.0.0/16"), Udp, 50_000, -2900..-2700);
+    shard.play_until(-2600);
+    assert!(shard.sums < 500, "{} of 10,000 innocent records came as sums", shard.sums);
 }
