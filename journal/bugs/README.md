@@ -563,6 +563,11 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 ## Overload
 
+- [Innocent hosts near a low limit delayed every block by 10 s](busy-hosts-delayed-every-block.md)
+- [A third of the rows had no judge](rows-with-no-judge.md)
+- [A busy replica never repeated an unanswered proof](repeats-starved.md)
+- [A flood of 20 times its limit was reported at 1.2 times](a-waiting-floods-size-froze.md)
+- [Past 131,072 watches, every record became a sum](everything-was-watched.md)
 [Storms](../storms.md) and [replicas under load](../replicas-under-load.md) have the design.
 
 - [An alarm outgrew its bound, and the test looked away](alarm-outgrew-its-bound.md)
