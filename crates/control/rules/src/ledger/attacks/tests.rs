@@ -127,6 +127,19 @@ fn an_alert_goes_to_the_next_owner_of_its_target_and_hooks_are_told_so_without_t
 }
 
 #[test]
+#[should_panic(expected = "hooks give bolt the flood that acme got")]
+fn known_issue_hooks_give_a_flood_that_is_proved_as_its_target_changes_hands_to_the_next_owner() {
+    let mut log = Log::new();
+    log.give_to("bolt");
+    log.after(1).alert(Class::Udp, 0);
+    let told = log.ledger.events_after(0).next().unwrap().rule;
+    assert!(
+        told.customer == "acme" || told.reassigned_at().is_some(),
+        "hooks give bolt the flood that acme got"
+    );
+}
+
+#[test]
 fn a_rule_that_ends_before_its_target_changes_hands_leaves_the_next_owner_no_attack() {
     let mut log = Log::new();
     log.give_to("bolt");
