@@ -1,7 +1,7 @@
 //! A collector that returns knows which streams to wait for.
 
-use crate::export::Export;
 use crate::export::Format::{Ipfix, Sflow};
+use crate::export::{Export, Senders};
 use crate::rig::Rig;
 
 /// The windows from 15 s after the first collector, which is down from 12 s on, has returned.
@@ -32,4 +32,22 @@ async fn a_router_that_moved_while_its_collector_was_down_is_not_awaited() {
         let exports = [old.clone(), Export { during: 15_000..1000 * (second + 25), ..old.second() }];
         assert_eq!(windows_after_a_return(&exports, second).await, [(true, 10)], "{second}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_agent_that_gets_its_first_lifes_name_is_no_late_copy_of_its_second() {
+    let lives = [0..10_000, 10_500..30_000, 30_500..60_000].map(|during| Export {
+        from: ([127, 0, 0, 9], 4000 + during.start as u16).into(),
+        booted: during.start,
+        first_number: 1,
+        senders: Senders::Among(300),
+        ..Export::new(Sflow, during)
+    });
+    let mut rig = Rig::start(&lives, 30).await;
+    rig.run_until(38_000).await;
+    rig.kill_collector(0);
+    rig.run_until(38_500).await;
+    rig.start_collector(0);
+    rig.run_until(60_000).await;
+    assert_eq!(rig.windows(45..55).await, [(true, 10)]);
 }

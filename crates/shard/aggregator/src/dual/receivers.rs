@@ -205,7 +205,14 @@ impl Receivers {
     pub(super) fn add_clues(&mut self, feed: Feed, name: &NodeName, clues: &Clues, now: Instant) -> bool {
         let has_kin = self.all.range(feed.family()).any(|(other, _)| *other != feed);
         let receiver = self.hear(feed, name, now);
-        let is_first = receiver.clock_offset.replace(clues.clock_offset).is_none();
+        let before = receiver.clock_offset.replace(clues.clock_offset);
+        let step =
+            before.map_or(0, |before| before.wrapping_sub(clues.clock_offset).cast_signed().unsigned_abs());
+        // A collector that has restarted can give an old name to another stream, which has met none of the old one's peers.
+        if clues.is_new && !receiver.is_new && step > SAME_BOOT_MS {
+            receiver.clued_at = None;
+        }
+        let is_first = before.is_none();
         if is_first {
             // Until now nothing said where in its parcels another feed's records would be.
             receiver.prints.may_lack_through(Some(clues.sent.from.plus_ms(-2 * GUARD_MS)));
