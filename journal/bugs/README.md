@@ -102,6 +102,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [An sFlow copy with another agent address counted twice](copy-with-another-agent-address.md)
 - [Copies that left at different moments counted twice](copies-sent-at-other-moments.md)
 - [Two routers that had shared a series stayed copies](two-routers-stayed-copies.md)
+- [After its collector restarted, an agent was taken for a copy of its former life](agent-taken-for-its-former-life.md)
 
 ## A rule's width and protocols
 
