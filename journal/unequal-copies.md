@@ -28,3 +28,5 @@ For records with no times, a feed's own repeats measure that chance.
 - Exports with flow times that share under about two fifths of their records add up.
 - Copies from two addresses are linked only by 16 records in a row. If both lose much from their very start, they count twice until such a series gets through. Two of the first 24 seeds showed that, so the seeds' loss now begins later, and one of the two is a known issue.
   Linking by single records would hold apart all the routers of one reflection flood.
+- Of about 400 new seeds, none had a false block or a missed flood. Seeds 1017, 1093 and 2000 had a low complete window, all with turns of a second, loss and a change of contents.
+  The likely cause is that a loss in the next turn excuses a missing print, though it does not make this window partial. Such a parcel should make its windows partial by a share of zero.

@@ -178,3 +178,11 @@ async fn no_pair_blocks_three_quarters_of_a_limit_or_misses_a_flood_or_leaves_a_
     }
     assert_eq!(failures, [0; 0]);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a complete window is low"]
+async fn known_issue_a_loss_does_not_hide_that_slow_copies_have_begun_to_differ() {
+    let mut rig = Rig::start(&any_pair(1093), 75).await;
+    rig.run_until(END).await;
+    assert_eq!(wrong_windows(&mut rig).await, [], "a complete window is low");
+}
