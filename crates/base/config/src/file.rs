@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use floodwall_model::{Limit, Policy, routers};
+use floodwall_model::{Limit, List, Policy, routers};
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, de};
 use toml::Spanned;
@@ -44,9 +44,9 @@ pub(crate) struct GeoipTable {
 #[serde(remote = "Policy", default = "Policy::default", deny_unknown_fields)]
 struct PolicyTable {
     #[serde(deserialize_with = "networks")]
-    never_block: Vec<IpNet>,
+    never_block: List<IpNet>,
     #[serde(deserialize_with = "networks")]
-    trusted: Vec<IpNet>,
+    trusted: List<IpNet>,
     alert_only: bool,
     #[serde(deserialize_with = "above_zero")]
     budget: u32,
@@ -70,7 +70,7 @@ struct ExportersTable {
     #[serde(deserialize_with = "sources")]
     allowed: Vec<IpNet>,
     #[serde(rename = "router")]
-    routers: Vec<routers::Router>,
+    routers: List<routers::Router>,
 }
 
 /// Unlike other lists of networks, this one has always taken a prefix with host bits.

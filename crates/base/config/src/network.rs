@@ -19,7 +19,9 @@ pub fn parse_network(text: &str) -> Result<IpNet, String> {
 }
 
 /// Deserializes a list with [`parse_network`].
-pub(crate) fn networks<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<IpNet>, D::Error> {
+pub(crate) fn networks<'de, D: Deserializer<'de>, T: FromIterator<IpNet>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
     #[derive(Deserialize)]
     struct Network(#[serde(deserialize_with = "network")] IpNet);
 

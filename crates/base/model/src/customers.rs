@@ -1,12 +1,13 @@
 //! Who owns an address.
 
+use std::collections::HashMap;
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Escalation, Level, Limit, Limits, Place, Ranges, Recount};
+use crate::{Action, Escalation, Level, Limit, Limits, List, Place, Ranges, Recount};
 
 /// A row's position in one version of the customer file, sorted by prefix.
 pub type RowId = u32;
@@ -79,6 +80,15 @@ pub fn customer_mark(name: &str) -> u32 {
     xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32
 }
 
+/// What the policy makes of the rows and the never-block ranges inside a target.
+#[derive(Clone, Debug)]
+pub struct Interior {
+    /// The ranges that a rule must spare. `None` if they are all of the target.
+    pub spared: Option<Arc<[IpNet]>>,
+    /// A digest of the narrower rows' prefixes.
+    pub rows: u64,
+}
+
 /// The customer file, indexed for the longest match. Two are equal if their rows are.
 #[derive(Clone, Debug)]
 pub struct Customers {
@@ -90,6 +100,8 @@ pub struct Customers {
     pub(crate) places: Vec<Place>,
     pub(crate) recounts: Arc<Vec<Recount>>,
     pub(crate) eras: Arc<Vec<crate::Era>>,
+    /// By the target, and the digest of the never-block list.
+    interiors: Arc<Mutex<HashMap<(IpNet, u64), Interior>>>,
 }
 
 impl Customers {
@@ -133,6 +145,22 @@ impl Customers {
         let target = target.trunc();
         let first = self.rows.partition_point(|row| row.prefix < target);
         self.rows[first..].iter().take_while(move |row| target.contains(&row.prefix))
+    }
+
+    /// A target's interior, which is worked out only once if the target holds many rows or ranges. Few targets can.
+    pub fn interior(
+        &self,
+        target: IpNet,
+        never_block: &List<IpNet>,
+        work_out: impl FnOnce() -> Interior,
+    ) -> Interior {
+        const FEW: usize = 32;
+        let is_host = target.prefix_len() == target.max_prefix_len();
+        if is_host || self.inside(target).nth(FEW).is_none() && never_block.touching(target).len() <= FEW {
+            return work_out();
+        }
+        let mut known = self.interiors.lock().expect("working one out does not panic");
+        known.entry((target, never_block.digest())).or_insert_with(work_out).clone()
     }
 
     /// Whether any of a network's addresses is a customer's.
@@ -179,7 +207,15 @@ impl From<Vec<Row>> for Customers {
             let mut around = std::iter::successors(RowId::checked_sub(id, 1), |id| parents[*id as usize]);
             parents.push(around.find(|id| rows[*id as usize].prefix.contains(&row.prefix)));
         }
-        Self { rows, owners, parents, places: Vec::new(), recounts: Arc::default(), eras: Arc::default() }
+        Self {
+            rows,
+            owners,
+            parents,
+            places: Vec::new(),
+            recounts: Arc::default(),
+            eras: Arc::default(),
+            interiors: Arc::default(),
+        }
     }
 }
 

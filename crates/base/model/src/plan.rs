@@ -10,7 +10,7 @@ use std::sync::Arc;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Customers, Epoch, Limit, Place, Row, routers};
+use crate::{Customers, Epoch, Limit, List, Place, Row, routers};
 
 /// A node's name, which its certificate carries.
 pub type NodeName = Arc<str>;
@@ -53,9 +53,9 @@ pub struct Member {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
     /// Destinations that no rule may touch.
-    pub never_block: Vec<IpNet>,
+    pub never_block: List<IpNet>,
     /// Sources that count towards no limit, and that rules spare.
-    pub trusted: Vec<IpNet>,
+    pub trusted: List<IpNet>,
     /// Floods are reported and not blocked, for every customer.
     pub alert_only: bool,
     /// The most rules in force at once.
@@ -75,8 +75,8 @@ pub struct Policy {
 impl Default for Policy {
     fn default() -> Self {
         Self {
-            never_block: Vec::new(),
-            trusted: Vec::new(),
+            never_block: List::default(),
+            trusted: List::default(),
             alert_only: false,
             budget: 3000,
             widest_v4: 8,

@@ -7,6 +7,8 @@ use std::num::NonZeroU32;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use crate::List;
+
 /// A sampling rate above this is taken for a fault, such as swapped bytes, and is never applied.
 pub const MAX_SAMPLING_RATE: u32 = 1 << 20;
 const MAX_PATH_DELAY_MS: u32 = 5_000;
@@ -23,12 +25,15 @@ pub struct Settings {
     pub allowed: Vec<IpNet>,
     /// `[[exporters.router]]`. A router needs an entry only to declare it, or to correct what it sends.
     #[serde(rename = "router")]
-    pub routers: Vec<Router>,
+    pub routers: List<Router>,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { allowed: vec![IpNet::new_assert(Ipv4Addr::new(127, 0, 0, 0).into(), 8)], routers: Vec::new() }
+        Self {
+            allowed: vec![IpNet::new_assert(Ipv4Addr::new(127, 0, 0, 0).into(), 8)],
+            routers: List::default(),
+        }
     }
 }
 

@@ -11,12 +11,8 @@ use crate::Terms;
 
 /// It is zero for a target that is in no row.
 pub fn grounds(plan: &Plan, target: IpNet) -> u32 {
-    let is_host = target.prefix_len() == target.max_prefix_len();
-    let inside = (!is_host).then(|| plan.customers.inside(target)).into_iter().flatten();
-    plan.customers.covering(target).map_or(0, |row| {
-        let inside = inside.map(|row| row.prefix).filter(|prefix| *prefix != target);
-        of_target(of_row(of_policy(plan), plan.customers.row(row)), inside)
-    })
+    let row = plan.customers.row_around(target);
+    row.map_or(0, |row| digest((of_row(of_policy(plan), row), crate::interior(plan, row, target).rows)))
 }
 
 pub(crate) fn of_policy(plan: &Plan) -> u32 {
@@ -31,7 +27,13 @@ pub(crate) fn of_row(policy: u32, row: &Row) -> u32 {
 
 /// The narrower rows `inside` a target take their traffic away from it.
 pub(crate) fn of_target(row: u32, inside: impl Iterator<Item = IpNet>) -> u32 {
-    inside.fold(row, |so_far, prefix| digest((so_far, prefix)))
+    digest((row, of_inner(inside)))
+}
+
+pub(crate) fn of_inner(prefixes: impl Iterator<Item = IpNet>) -> u64 {
+    let mut hasher = Xxh3Default::new();
+    prefixes.for_each(|prefix| prefix.hash(&mut hasher));
+    hasher.finish()
 }
 
 fn digest(value: impl Hash) -> u32 {

@@ -4,13 +4,17 @@ mod grounds;
 mod guard;
 pub mod seniority;
 
+use std::sync::Arc;
+
 use floodwall_model::{
-    Abilities, Action, Escalation, Filter, Matching, Plan, Policy, Row, RuleId, Threshold, Time, Volume,
+    Abilities, Action, Escalation, Filter, Interior, Matching, Plan, Policy, Row, RuleId, Threshold, Time,
+    Volume,
 };
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
+pub use floodwall_model::{outermost, touching};
 pub use grounds::grounds;
 pub use guard::Guard;
 
@@ -36,7 +40,7 @@ pub struct Permit<'a> {
     /// The narrowest row that holds the target.
     pub row: &'a Row,
     /// The ranges inside the target that a rule must spare: sorted, and none inside another.
-    pub except: Vec<IpNet>,
+    pub except: Arc<[IpNet]>,
 }
 
 impl Permit<'_> {
@@ -48,7 +52,7 @@ impl Permit<'_> {
         Filter {
             classes: matching.classes.as_matched(),
             fingerprint,
-            except: self.except.clone(),
+            except: self.except.to_vec(),
             action,
             mitigation: steps.step_for(Volume::ZERO),
             ..Filter::dropping(rule_id, self.target)
@@ -60,29 +64,45 @@ impl Permit<'_> {
 pub fn permit(plan: &Plan, target: IpNet) -> Result<Permit<'_>, Forbidden> {
     let target = target.trunc();
     let row = plan.customers.row(plan.customers.covering(target).ok_or(Forbidden::OutsideCustomers)?);
-    // No other row can lie inside a host, and the search for them is most of the cost of a permit.
-    let is_host = target.prefix_len() == target.max_prefix_len();
-    let others = ((!is_host).then(|| plan.customers.inside(target)).into_iter().flatten())
-        .filter(|inner| inner.customer != row.customer || Terms::of(inner).accepts_less_than(Terms::of(row)))
-        .map(|inner| inner.prefix);
-    Ok(Permit { target, row, except: spared_ranges(&plan.policy, target, others)? })
+    check_width(&plan.policy, target)?;
+    Ok(Permit { target, row, except: interior(plan, row, target).spared.ok_or(Forbidden::Spared)? })
+}
+
+/// What lies inside a target, whose narrowest row is `row`.
+pub fn interior(Plan { customers, policy, .. }: &Plan, row: &Row, target: IpNet) -> Interior {
+    customers.interior(target, &policy.never_block, || {
+        // No other row can lie inside a host, and the search for them is most of the cost of a permit.
+        let is_host = target.prefix_len() == target.max_prefix_len();
+        let inner = || {
+            (!is_host)
+                .then(|| customers.inside(target))
+                .into_iter()
+                .flatten()
+                .filter(|it| it.prefix != target)
+        };
+        let others = inner()
+            .filter(|inner| {
+                inner.customer != row.customer || Terms::of(inner).accepts_less_than(Terms::of(row))
+            })
+            .map(|inner| inner.prefix);
+        Interior {
+            spared: spared_ranges(policy, target, others).map(Arc::from),
+            rows: grounds::of_inner(inner().map(|row| row.prefix)),
+        }
+    })
+}
+
+fn check_width(policy: &Policy, target: IpNet) -> Result<(), Forbidden> {
+    let widest = if target.addr().is_ipv4() { policy.widest_v4 } else { policy.widest_v6 };
+    if target.prefix_len() < widest { Err(Forbidden::TooWide) } else { Ok(()) }
 }
 
 /// The ranges that a rule must spare, given the `others`: the rows inside it that are another customer's, or accept less.
-fn spared_ranges(
-    policy: &Policy,
-    target: IpNet,
-    others: impl Iterator<Item = IpNet>,
-) -> Result<Vec<IpNet>, Forbidden> {
-    if target.prefix_len() < if target.addr().is_ipv4() { policy.widest_v4 } else { policy.widest_v6 } {
-        return Err(Forbidden::TooWide);
-    }
-    let never = policy.never_block.iter().filter(|net| target.contains(*net) || net.contains(&target));
-    let except = outermost(others.chain(never.copied()));
-    if !except.is_empty() && remainder(target, &except).is_empty() {
-        return Err(Forbidden::Spared);
-    }
-    Ok(except)
+/// `None` if they are all of it.
+fn spared_ranges(policy: &Policy, target: IpNet, others: impl Iterator<Item = IpNet>) -> Option<Vec<IpNet>> {
+    let except = outermost(others.chain(policy.never_block.touching(target).iter().copied()));
+    let is_any_left = except.is_empty() || pieces(target, &except).next().is_some();
+    is_any_left.then_some(except)
 }
 
 /// Whether evidence is recent enough to act on. After a step back in time, old evidence lies in the future.
@@ -120,22 +140,33 @@ impl Terms {
     }
 }
 
-/// The ranges that lie inside no other of them, sorted.
-pub fn outermost(ranges: impl IntoIterator<Item = IpNet>) -> Vec<IpNet> {
-    let mut ranges: Vec<_> = ranges.into_iter().map(|range| range.trunc()).collect();
-    ranges.sort();
-    ranges.dedup_by(|inner, outer| outer.contains(&*inner));
-    ranges
+/// Whether one of some ranges holds a target. They must be sorted, with none inside another.
+pub fn is_spared(except: &[IpNet], target: IpNet) -> bool {
+    touching(except, target).first().is_some_and(|range| range.contains(&target))
 }
 
 /// The fewest prefixes that hold exactly the addresses of `whole` outside `holes`, sorted.
 pub fn remainder(whole: IpNet, holes: &[IpNet]) -> Vec<IpNet> {
-    if holes.iter().any(|hole| hole.contains(&whole)) {
-        return Vec::new();
-    }
-    let inside: Vec<_> = holes.iter().copied().filter(|hole| whole.contains(hole)).collect();
-    match whole.subnets(whole.prefix_len().saturating_add(1)) {
-        Ok(halves) if !inside.is_empty() => halves.flat_map(|half| remainder(half, &inside)).collect(),
-        _ => vec![whole],
-    }
+    pieces(whole, &outermost(holes.iter().copied())).collect()
 }
+
+/// The same, of holes that are sorted and apart.
+fn pieces(whole: IpNet, holes: &[IpNet]) -> impl Iterator<Item = IpNet> {
+    let mut left = vec![(whole, holes)];
+    std::iter::from_fn(move || {
+        loop {
+            let (part, holes) = left.pop()?;
+            match touching(holes, part) {
+                [] => return Some(part),
+                [hole] if hole.contains(&part) => {}
+                inside => {
+                    let half = |address| (IpNet::new_assert(address, part.prefix_len() + 1).trunc(), inside);
+                    left.extend([part.broadcast(), part.network()].map(half));
+                }
+            }
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests;

@@ -81,7 +81,8 @@ pub fn inherit(cover: &mut Filter, member: &Filter) {
 /// The piece of a filter's target that holds a range, or else the range.
 fn piece_around(range: IpNet, filter: &Filter) -> IpNet {
     let is_whole = |wider: &IpNet| {
-        filter.target.contains(wider) && !filter.except.iter().any(|hole| wider.contains(hole))
+        filter.target.contains(wider)
+            && crate::touching(&filter.except, *wider).first().is_none_or(|hole| !wider.contains(hole))
     };
     std::iter::successors(range.supernet(), IpNet::supernet).take_while(is_whole).last().unwrap_or(range)
 }

@@ -88,9 +88,10 @@ fn is_outdated(flood: &Flood, used: &Plan, plans: &Plans) -> bool {
     let last = if flood.provisional_since.is_some() { first } else { first.max(flood.arrived_at) };
     let in_force = plans.at(last.plus_ms(-1).epoch());
     used.version < in_force.version && {
-        let [was, is] = [used, in_force].map(|Plan { customers, .. }| {
-            let inner = customers.inside(target).map(|row| row.prefix).filter(|row| *row != target);
-            (customers.covering(target).map(|id| &customers.row(id).limits), Vec::from_iter(inner))
+        let [was, is] = [used, in_force].map(|plan| {
+            plan.customers
+                .row_around(target)
+                .map(|row| (&row.limits, policy::interior(plan, row, target).rows))
         });
         was != is || Sieve::of(used).is_outdated_by(Sieve::of(in_force))
     }

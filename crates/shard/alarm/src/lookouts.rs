@@ -82,7 +82,7 @@ fn plan_for(lookout: Lookout, plan: &Plan) -> Plan {
     let mut own = Plan {
         customers: Vec::from_iter(rows(lookout, plan).map(row)).into(),
         members: plan.members.clone(),
-        policy: Policy { never_block: Vec::new(), ..plan.policy.clone() },
+        policy: Policy { never_block: Default::default(), ..plan.policy.clone() },
         ..*plan
     };
     match lookout {

@@ -95,7 +95,7 @@ impl Detector {
         let hits = |target: &IpNet| {
             let permit = || floodwall_policy::permit(&self.plan, *target);
             *target == row.prefix
-                || permit().is_ok_and(|it| !it.except.iter().any(|it| it.contains(&row.prefix)))
+                || permit().is_ok_and(|it| !floodwall_policy::is_spared(&it.except, row.prefix))
         };
         (around.take_while(|target| self.plan.customers.covering(*target).is_some()))
             .filter(|target| self.tree.rules.contains_key(target) || customer.picks.contains_key(target))
