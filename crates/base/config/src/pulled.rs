@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::customers::cells_by_prefix;
+use crate::customers::{cells_by_prefix, plain_form};
 use crate::replace::{PUBLIC, replace_file};
 use crate::{Cells, Config, Error, SourceFile};
 
@@ -92,7 +92,13 @@ impl Kind {
 
 impl Pulled {
     pub(crate) fn read(dir: &Path) -> Self {
-        fs::read_to_string(path(dir)).ok().and_then(|text| toml::from_str(&text).ok()).unwrap_or_default()
+        let text = fs::read_to_string(path(dir)).ok();
+        let mut pulled: Self = text.and_then(|text| toml::from_str(&text).ok()).unwrap_or_default();
+        // Releases up to 0.6.0 noted cells as they were typed.
+        for Change { cell, before, after, .. } in pulled.customers.iter_mut().flatten() {
+            [*before, *after] = [&*before, &*after].map(|text| plain_form(cell, text, '.'));
+        }
+        pulled
     }
 
     pub(crate) fn write(&self, dir: &Path) -> Result<(), Error> {
@@ -270,6 +276,16 @@ mod tests {
             assert!(is_older(rows), "{rows}");
         }
         assert!(after_pulls(&["a,10.0.0.1 b,10.0.0.2", "a,10.0.0.1"])("a,10.0.0.1,5k b,10.0.0.2"));
+    }
+
+    #[test]
+    fn a_copy_is_known_however_a_spreadsheet_has_spelt_its_values() {
+        assert!(after_pulls(&["a,10.0.0.1,,200G", "a,10.0.0.1,,9G"])("a,10.0.0.1,,2E+11"));
+        let [old, new, saved] =
+            ["true", "false", "TRUE"].map(|it| format!("customer,prefix,alert_only\na,10.0.0.1,{it}"));
+        let mut pulled = Pulled::default();
+        pulled.note(Kind::Customers, &old, &new);
+        assert!(pulled.missed_by(Kind::Customers, &saved).is_some());
     }
 
     #[test]

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use floodwall_config::split_download;
 use floodwall_keys::generation;
 use floodwall_model::{Epoch, Lineage, Member, NodeName, Place, Plan, Plans, Role, ShardId, Time};
 use serde::{Deserialize, Serialize};
@@ -182,7 +183,8 @@ impl Registry {
 
     /// Gives files the name of the revision in force, if they are its files. It takes a while for large ones.
     ///
-    /// A plan with no revision does not know its edges, so files that agree with it in all else are based on it.
+    /// A plan with no revision does not know its edges, so files that agree with it in all else are based on it. A download
+    /// is based on the plan that it names, in whichever folder it lies.
     pub fn recognize(&self, mut draft: Draft) -> Draft {
         let is_bare = self.plans.is_some() && self.revision().is_none();
         if is_bare && draft.base != Base::Faulty && self.holds(draft.meaning_with_default_edges()) {
@@ -190,7 +192,24 @@ impl Registry {
         }
         let same = self.revision().filter(|it| self.holds(draft.meaning) && it.has_files(draft.digest));
         draft.digest = same.map_or(draft.digest, |revision| revision.digest);
+        if let Some(version) = self.outdated_download(&draft) {
+            draft.base = Base::Version(version);
+        }
         draft
+    }
+
+    /// The earlier plan that a customer file says it was downloaded from, if the files would otherwise be accepted.
+    fn outdated_download(&self, draft: &Draft) -> Option<u64> {
+        let named = |texts: &Option<PackedTexts>| Some(split_download(&texts.as_ref()?.unpack()[1])?.0);
+        let version = named(&draft.texts).filter(|it| !self.accepts(Base::Version(*it)))?;
+        // The plan in force may have come with that line, which its edits then keep.
+        (self.accepts(draft.base) && named(&self.revision()?.texts) != Some(version)).then_some(version)
+    }
+
+    /// Whether this very edit has been made already. Its base can be in force again, because somebody took the edit back.
+    pub(crate) fn has_made(&self, draft: &Draft) -> bool {
+        let mut since = self.revisions().skip_while(|it| Base::Digest(it.digest) != draft.base);
+        since.any(|it| it.digest == draft.digest)
     }
 
     /// Whether a reload may go ahead.

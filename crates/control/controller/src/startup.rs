@@ -72,7 +72,10 @@ pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedText
     let mut state = consensus.state();
     let (found, candidate, is_noted) = {
         let registry = &state.borrow().registry;
-        let is_edit = objection.is_none() && !registry.has(&draft) && registry.accepts(draft.base);
+        let is_edit = objection.is_none()
+            && !registry.has(&draft)
+            && registry.accepts(draft.base)
+            && !registry.has_made(&draft);
         let candidate = (is_edit && !registry.holds(meaning)).then(|| registry.version() + 1);
         let found = if is_edit && !is_doubtful || registry.has(&draft) && registry.revision().is_none() {
             Found::Draft(Box::new(draft))

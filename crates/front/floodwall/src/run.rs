@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use floodwall_config::{Config, Node};
 use floodwall_controller::{Base, Files, FolderTokens, Handle, PackedTexts};
 use floodwall_model::Role;
@@ -84,7 +84,7 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
             match fault {
                 Some(fault) if !controller.has_run_before() => return Err(fault),
                 Some(fault) => {
-                    tracing::error!("the customer file is not used, and the plan in force stands: {fault}")
+                    tracing::error!("the files are not used, and the plan in force stands: {fault}")
                 }
                 None => {}
             }
@@ -156,7 +156,11 @@ fn files(config: &Config) -> Result<Files> {
     let customers = config.customers_source()?;
     let texts = Some(PackedTexts::new(&config.source().text, &customers.text));
     let base = config.base_with(&customers).map_or(Base::Version(1), Base::Digest);
-    Ok(Files { plan: config.plan_with(&customers)?, base, texts })
+    let plan = config.plan_with(&customers)?;
+    if let Some(why) = floodwall_api::advice::objection(config, &plan) {
+        bail!(why);
+    }
+    Ok(Files { plan, base, texts })
 }
 
 /// Once the files that this controller started with are the plan in force, later edits of them are based on it.

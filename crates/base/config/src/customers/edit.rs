@@ -6,9 +6,9 @@ use csv::{StringRecord, Terminator, WriterBuilder};
 
 use super::header::{Column, Header};
 use super::write::{as_text_cell, from_text_cell, name_cell};
-use super::{RowKey, is_filler, name_of};
+use super::{RowKey, is_filler, name_of, parse_flag};
 use crate::limits::LimitName;
-use crate::{Error, SourceFile};
+use crate::{Error, SourceFile, rate};
 
 /// A row's cells, by heading. Settings go by their usual names, however the file spells them.
 pub type Cells = BTreeMap<String, String>;
@@ -30,17 +30,33 @@ pub fn rows_of(source: &SourceFile, customer: &str) -> Result<Vec<Cells>, Error>
     Ok(rows)
 }
 
-/// The cells that are not empty in every row, apart from its prefix.
+/// The cells that are not empty in every row, apart from its prefix, each in its [`plain_form`].
 pub(crate) fn cells_by_prefix(source: &SourceFile) -> Result<BTreeMap<String, Cells>, Error> {
     let (header, records) = Header::find(source)?;
     let (names, mut rows) = (header.names(), BTreeMap::new());
     for record in records {
         let (_, record) = record?;
         let mut cells: Cells = filled_cells(&names, &record).collect();
+        cells.iter_mut().for_each(|(name, cell)| *cell = plain_form(name, cell, header.decimal));
         cells.remove("prefix");
         rows.extend(RowKey::of(&record, &header).map(|key| (key.to_string(), cells)));
     }
     Ok(rows)
+}
+
+/// One text for all the ways of writing a setting's value, as `200G` and a spreadsheet's `2E+11`.
+pub(crate) fn plain_form(heading: &str, cell: &str, decimal: char) -> String {
+    let value = match Column::known(heading) {
+        Some(Column::Limit(name)) => name.read(cell, decimal).map(rate::format),
+        Some(Column::Divert(Some(unit)) | Column::Blackhole(Some(unit))) => {
+            rate::parse(cell, unit, decimal).map(rate::format)
+        }
+        Some(Column::AlertOnly | Column::Divert(None) | Column::Blackhole(None)) => {
+            parse_flag(cell).map(|it| it.to_string())
+        }
+        _ => return cell.into(),
+    };
+    value.unwrap_or_else(|_| cell.into())
 }
 
 pub(super) fn filled_cells(
@@ -75,16 +91,20 @@ pub fn edit_rows(source: &SourceFile, mut edits: RowEdits) -> Result<String, Err
     let (header, records) = Header::find(source)?;
     let mut names = header.names();
     let cells = edits.values().flatten().flatten();
-    let used: BTreeSet<_> = cells.filter(|(_, cell)| !cell.is_empty()).map(|(name, _)| name).collect();
-    let mut added: Vec<_> = used.into_iter().filter(|name| !names.contains(name)).cloned().collect();
-    if let Some(name) =
-        added.iter().find(|name| Column::known(name).and_then(Column::name).as_ref() != Some(name))
+    let lacking = cells.filter(|(name, _)| !names.contains(name));
+    if let Some(name) = lacking
+        .clone()
+        .map(|(name, _)| name)
+        .find(|name| Column::known(name).and_then(Column::name).as_ref() != Some(name))
     {
         return Err(Error::in_file(
             &source.path,
             format!("{name:?} is not a setting, or a column of this file"),
         ));
     }
+    let used: BTreeSet<_> =
+        lacking.filter(|(_, cell)| !cell.is_empty()).map(|(name, _)| name.clone()).collect();
+    let mut added = Vec::from_iter(used);
     added.sort_by_cached_key(|name| LimitName::all().position(|limit| limit == *name).unwrap_or(usize::MAX));
     names.extend(added.iter().cloned());
 
@@ -186,7 +206,7 @@ mod tests {
 
     #[test]
     fn a_misspelt_setting_and_a_line_break_are_refused() {
-        for cell in [("host_ppps", "5"), ("Host PPS", "5"), ("Notes", "a\nb")] {
+        for cell in [("host_ppps", "5"), ("Host PPS", "5"), ("Host PPS", ""), ("Notes", "a\nb")] {
             assert!(edit(&[("10.0.0.0/16", Some(cells(&[cell])))]).is_err(), "{cell:?}");
         }
     }

@@ -21,8 +21,8 @@ use floodwall_model::{Action, Customers};
 
 pub use self::defaults::idle_defaults;
 use self::defaults::{Settings, Totals};
-pub(crate) use self::edit::cells_by_prefix;
 pub use self::edit::{Cells, RowEdits, edit_rows, is_setting, rows_of};
+pub(crate) use self::edit::{cells_by_prefix, plain_form};
 use self::escalation::StepCells;
 use self::header::{Column, Header};
 use self::key::ANY_PREFIX;

@@ -270,3 +270,49 @@ fn check_names_the_bundles_that_lack_an_edit() {
         assert!(!cluster.succeed(&["check"]).contains("stale"));
     }
 }
+
+fn restart_controllers(cluster: &mut Cluster) {
+    let controllers = cluster.with_role("controller");
+    for node in &controllers {
+        cluster.kill(&node.name);
+        cluster.restart(&node.name);
+    }
+    controllers.iter().for_each(|node| cluster.wait_healthy(&node.name));
+}
+
+#[test]
+fn an_edit_that_was_taken_back_does_not_return_with_the_files_that_made_it() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    append(cluster.dir(), "customers.csv", "cirrus,203.0.113.0/24\n");
+    cluster.succeed(&["reload"]);
+    append(cluster.dir(), "customers.csv", "dune,192.0.2.0/24\n");
+    let bundle = ["customers.csv", "based-on"].map(|name| (name, read(cluster.dir(), name)));
+    cluster.succeed(&["reload"]);
+    cluster.succeed(&["customer", "remove", "dune"]);
+
+    fs::remove_file(cluster.dir().join("pulled")).unwrap();
+    bundle.iter().for_each(|(name, text)| fs::write(cluster.dir().join(name), text).unwrap());
+    restart_controllers(&mut cluster);
+    assert!(!in_force(&cluster, "customers").contains("dune"));
+}
+
+#[test]
+fn files_that_a_reload_refuses_are_refused_at_a_restart_too() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    let download = format!("# Based on plan 1\n{}", read(cluster.dir(), "customers.csv"));
+    append(cluster.dir(), "customers.csv", "cirrus,203.0.113.0/24\n");
+    cluster.succeed(&["reload"]);
+    fs::write(cluster.dir().join("customers.csv"), download).unwrap();
+    fail_in(cluster.dir(), &["reload"], "was downloaded from plan 1");
+    assert_eq!(cluster.request("POST", "controller-1", "/api/v1/reload", &Value::Null).0, 409);
+    restart_controllers(&mut cluster);
+    assert!(in_force(&cluster, "customers").contains("cirrus"));
+
+    fs::write(cluster.dir().join("customers.csv"), in_force(&cluster, "customers")).unwrap();
+    let config = read(cluster.dir(), "floodwall.toml").replace("trusted = []", "trusted = ['192.0.2.1']");
+    let config = config.replace("budget = 3000", "budget = 1") + "edge.kind = 'bgp'\nedge.api = '127.0.0.1:50051'\nedge.flowspec = {}\n";
+    fs::write(cluster.dir().join("floodwall.toml"), config).unwrap();
+    fail_in(cluster.dir(), &["check"], "no IPv4 rule fits");
+    restart_controllers(&mut cluster);
+    assert!(!in_force(&cluster, "config").contains("'192.0.2.1'"));
+}
