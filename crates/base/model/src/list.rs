@@ -66,6 +66,15 @@ impl<T> FromIterator<T> for List<T> {
     }
 }
 
+impl<'a, T> IntoIterator for &'a List<T> {
+    type Item = &'a T;
+    type IntoIter = std::slice::Iter<'a, T>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.items.iter()
+    }
+}
+
 impl<T> Default for List<T> {
     fn default() -> Self {
         Vec::new().into()

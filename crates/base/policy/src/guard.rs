@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use floodwall_model::{Filter, Mitigation, Plan, Policy, Threshold};
 use ipnet::IpNet;
 
-use crate::{Forbidden, Terms, grounds, outermost, remainder, spared_ranges};
+use crate::{Forbidden, Terms, check_width, grounds, outermost, remainder, spared_ranges};
 
 #[derive(Debug)]
 pub struct Guard {
@@ -60,9 +60,9 @@ impl Guard {
         let others = inside
             .filter(|inner| inner.customer != row.customer || terms(inner).accepts_less_than(terms(row)))
             .map(|inner| inner.prefix);
-        let except = outermost(
-            spared_ranges(&self.policy, target, others)?.into_iter().chain(filter.except.iter().copied()),
-        );
+        check_width(&self.policy, target)?;
+        let spared = spared_ranges(&self.policy, target, others).ok_or(Forbidden::Spared)?;
+        let except = outermost(spared.into_iter().chain(filter.except.iter().copied()));
         let is_forced = filter.manual.as_ref().is_some_and(|manual| manual.step == filter.mitigation);
         let is_accepted = (is_forced
             || terms(row).escalation.threshold(filter.mitigation) != Threshold::Never)
@@ -107,7 +107,7 @@ impl Guard {
             remainder(if prefix.contains(&row.prefix) { row.prefix } else { prefix }, &narrower).is_empty()
         };
         around.iter().chain(&inside).all(|row| has_opted_in(row) || owns_none(row))
-            && !self.policy.never_block.iter().any(|never| prefix.contains(never) || never.contains(&prefix))
+            && self.policy.never_block.touching(prefix).is_empty()
     }
 
     /// The narrowest row that holds a target, and the narrower ones inside it.
@@ -202,7 +202,7 @@ mod tests {
                 by_protocol: false,
                 escalation: if is_blackholed { Escalation::BLACKHOLE } else { Escalation::NONE },
             });
-            let policy = Policy { never_block, widest_v4: 24, ..Policy::default() };
+            let policy = Policy { never_block: never_block.into(), widest_v4: 24, ..Policy::default() };
             let customers = rows.collect::<Vec<_>>().into();
             let plan = Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy };
             let (classes, action, mitigation) = (ClassSet::ALL, Action::Drop, Mitigation::Blackhole);

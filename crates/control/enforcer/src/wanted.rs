@@ -40,7 +40,7 @@ pub(crate) struct Budget {
 
 /// Whether a wider filter stops these classes of traffic to a target inside it.
 fn covers(wider: &Filter, target: IpNet, classes: ClassSet) -> bool {
-    classes.without(wider.whole()).is_empty() && !wider.except.iter().any(|spared| spared.contains(&target))
+    classes.without(wider.whole()).is_empty() && !policy::is_spared(&wider.except, target)
 }
 
 fn narrowest_cover(filter: &Filter, among: &ByTarget<Arc<Filter>>) -> Option<IpNet> {

@@ -57,7 +57,8 @@ async fn minutes_that_a_slow_router_holds_open_outlast_their_replicas_and_their_
     let mut rig = start(14).await;
     rig.change_plan(|plan| {
         let router = Router::new([127, 0, 0, 9].into());
-        plan.policy.exporters.routers = vec![Router { active_timeout_s: NonZeroU32::new(150), ..router }];
+        plan.policy.exporters.routers =
+            vec![Router { active_timeout_s: NonZeroU32::new(150), ..router }].into();
     });
     rig.run_until(3 * MINUTE_MS).await;
     assert_eq!(rig.minute("a", 1).await.status, Status::Open);

@@ -132,7 +132,7 @@ impl Rig {
 
     /// From the second after next.
     pub(crate) fn declare(&mut self, routers: Vec<Router>) {
-        self.change_plan(|plan| plan.policy.exporters.routers = routers);
+        self.change_plan(|plan| plan.policy.exporters.routers = routers.into());
     }
 
     /// The grounds of the first replica's suspicions.

@@ -291,7 +291,7 @@ impl Rig {
     pub(crate) fn configure_at(&mut self, source: SocketAddr, change: impl FnOnce(&mut RouterSettings)) {
         let mut router = RouterSettings::new(source.ip());
         change(&mut router);
-        self.exporters.set_settings(Settings { routers: vec![router], ..Settings::default() });
+        self.exporters.set_settings(Settings { routers: vec![router].into(), ..Settings::default() });
     }
 
     pub(crate) fn inject(&mut self, source: SocketAddr, payload: Vec<u8>) {

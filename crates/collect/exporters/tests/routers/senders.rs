@@ -197,7 +197,7 @@ fn sflow_agents_behind_one_socket_go_by_their_own_addresses_and_settings() {
 
     let second = IpAddr::from([127, 0, 0, 22]);
     let routers = vec![RouterSettings { sampling_rate: 7.try_into().ok(), ..RouterSettings::new(second) }];
-    rig.exporters.set_settings(Settings { routers, ..Settings::default() });
+    rig.exporters.set_settings(Settings { routers: routers.into(), ..Settings::default() });
     let health = rig.run_to(80_000).exporters.health();
     assert_eq!([&health[0].sampling_rates[..], &health[1].sampling_rates[..]], [[1000], [7]]);
 

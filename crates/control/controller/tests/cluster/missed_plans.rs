@@ -56,7 +56,7 @@ async fn floods_are_blocked_by_the_missed_plans_except_where_a_missed_withdrawal
             sleep(Duration::from_secs(1)).await;
             force(leader, plan("bolt")).await;
             let mut sparing = plan("bolt");
-            sparing.policy.never_block = vec![host(2)];
+            sparing.policy.never_block = vec![host(2)].into();
             force(leader, sparing).await;
         })
         .await;

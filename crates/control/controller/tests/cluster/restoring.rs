@@ -63,7 +63,7 @@ async fn replicas_take_the_restored_rules_though_no_edge_remembers_the_lost_ones
 async fn an_edge_that_kept_a_filter_which_the_restored_plan_forbids_takes_the_restored_rules() {
     let mut cluster = Cluster::running(1).await;
     let mut sparing = plan("acme");
-    sparing.policy.never_block = vec![host(3)];
+    sparing.policy.never_block = vec![host(3)].into();
     force(&cluster, sparing).await;
     let backup = cluster.world.disk_image(cluster.roles()[0]);
     force(&cluster, plan("acme")).await;

@@ -50,7 +50,7 @@ async fn flowspec_routes_carry_signatures_exceptions_and_rate_limits_to_another_
     ];
     expect(&speakers, &[&v4_routes[..], &v6_routes].concat()).await;
 
-    rig.replan(|policy| policy.trusted = vec![net("fd00::/8")]);
+    rig.replan(|policy| policy.trusted = vec![net("fd00::/8")].into());
     rig.install(2, &[shared, filter("10.0.1.128/25", &[]), v6]).await;
     let changed = [
         ("flow4 { dst 10.0.1.0/25; }", DISCARD),
@@ -159,7 +159,7 @@ async fn a_rule_is_not_called_installed_while_gobgp_has_no_session_with_a_router
 async fn routers_get_no_more_routes_than_the_budget_and_the_controllers_hear_how_many_rules_fit() {
     let speakers = Speakers::start();
     let mut rig = Rig::start("kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec = {}").await;
-    rig.replan(|policy| (policy.budget, policy.trusted) = (5, vec![net("192.0.2.0/24")]));
+    rig.replan(|policy| (policy.budget, *policy.trusted) = (5, vec![net("192.0.2.0/24")]));
     let [four, five, nine] = ["10.0.0.4/32", "10.0.0.5/32", "10.0.0.9/32"].map(|target| filter(target, &[]));
     rig.install(1, &[five.clone(), nine.clone()]).await;
     rig.commit(2, &[four, five, nine.clone()]);

@@ -53,7 +53,7 @@ async fn a_filter_that_has_lost_one_route_to_a_rival_still_has_its_drops_counted
 async fn drops_that_are_posted_for_the_pieces_of_a_target_are_its_rules() {
     let _speakers = Speakers::start();
     let mut rig = Rig::start(FLOWSPEC).await;
-    rig.replan(|policy| policy.never_block = vec![net("10.0.0.4/32")]);
+    rig.replan(|policy| policy.never_block = vec![net("10.0.0.4/32")].into());
     let (pieces, cover) = (["10.0.0.5/32", "10.0.0.6/31"], "10.0.0.4/30");
     rig.install(1, &[filter(cover, &[Class::Udp])]).await;
 
@@ -133,7 +133,7 @@ async fn a_poller_that_stops_leaves_uncounted_just_the_rules_that_it_carried() {
 async fn drops_at_a_destination_where_a_wider_rule_has_routes_too_may_be_that_rules() {
     let _speakers = Speakers::start();
     let mut rig = Rig::start(FLOWSPEC).await;
-    rig.replan(|policy| policy.never_block = vec![net("10.0.5.255/32")]);
+    rig.replan(|policy| policy.never_block = vec![net("10.0.5.255/32")].into());
     let targets =
         ["10.0.4.0/24", "10.0.4.128/25", "10.0.5.0/24", "10.0.5.128/25", "10.0.6.128/25", "10.0.6.0/24"];
     let mut filters = targets.map(|it| filter(it, &[Class::Udp]));

@@ -139,7 +139,7 @@ async fn bird_holds_the_same_matches_and_a_short_edge_lists_what_it_has_in_their
 async fn a_rule_whose_only_source_is_trusted_is_installed_in_nftables() {
     floodwall_testkit::Network::enter();
     let mut rig = Rig::start("kind = 'nftables'").await;
-    rig.replan(|policy| policy.trusted = vec![net("192.0.2.0/24")]);
+    rig.replan(|policy| policy.trusted = vec![net("192.0.2.0/24")].into());
     let blank = Filter { classes: ClassSet::NONE, ..filter(HOST, &[]) };
     rig.install(1, &[ordered(blank, &[("udp src 192.0.2.0/25", Action::Drop)])]).await;
 }

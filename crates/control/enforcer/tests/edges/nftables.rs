@@ -58,7 +58,7 @@ fn connects(to: SocketAddr) -> bool {
 #[ignore = "needs root and nftables"]
 async fn filters_drop_their_signatures_and_spare_the_rest() {
     let mut rig = start().await;
-    rig.replan(|policy| policy.trusted = vec![net("10.9.0.2/32"), net("fd00::2/128")]);
+    rig.replan(|policy| policy.trusted = vec![net("10.9.0.2/32"), net("fd00::2/128")].into());
     let signatures = [Class::Ntp, Class::Fragment, Class::Icmp, Class::Other];
     let hosts = [filter("10.0.0.7/32", &signatures), filter("2001:db8::7/128", &signatures)];
     let others = [

@@ -103,7 +103,7 @@ async fn a_disk_that_was_full_saves_the_rules_and_the_plan_once_there_is_room() 
 #[tokio::test(start_paused = true)]
 async fn the_enforcer_checks_the_policy_itself_and_says_what_it_refused() {
     let mut rig = holding(1, &[]).await;
-    rig.replan(|policy| (policy.never_block, policy.widest_v4) = (vec![net(A)], 24));
+    rig.replan(|policy| (*policy.never_block, policy.widest_v4) = (vec![net(A)], 24));
     rig.commit(2, &["0.0.0.0/0", "10.0.0.0/16", A, "10.0.1.0/24"].map(|target| filter(target, &[])));
     wait_ms(3000).await;
     assert_eq!(rig.targets(), ["10.0.1.0/24"]);

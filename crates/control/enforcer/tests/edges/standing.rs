@@ -172,7 +172,7 @@ async fn redirects_inside_a_wider_rule_give_way_to_its_pieces_and_are_filtered()
     filters.push(filter("10.0.4.0/24", &[Class::Udp]));
     rig.install(2, &filters).await;
     until(7, || routes(&speakers).len()).await;
-    rig.replan(|policy| policy.never_block = vec![net("10.0.4.53/32")]);
+    rig.replan(|policy| policy.never_block = vec![net("10.0.4.53/32")].into());
     let kept = ["0/32", "1/32", "2/32", "0/27", "32/28", "64/26", "128/25"];
     let kept = kept.map(|end| format!("flow4 {{ dst 10.0.4.{end}; proto 17; }}"));
     expect(&speakers, &kept.each_ref().map(|route| (route.as_str(), DISCARD))).await;
@@ -184,7 +184,7 @@ async fn redirects_inside_a_wider_rule_give_way_to_its_pieces_and_are_filtered()
 async fn a_diversion_stops_short_of_never_block_addresses_and_of_customers_who_did_not_ask() {
     let speakers = Speakers::start();
     let mut rig = Rig::start(&format!("kind = 'bgp'\napi = '127.0.0.1:50051'\n{DIVERT}")).await;
-    rig.replan(|policy| policy.never_block = vec![net("10.0.4.53/32")]);
+    rig.replan(|policy| policy.never_block = vec![net("10.0.4.53/32")].into());
     rig.install(1, &["10.0.1.7/32", "10.0.4.7/32", "10.0.5.7/32"].map(|host| at(Mitigation::Divert, host)))
         .await;
     until(3, || routes(&speakers).len()).await;

@@ -30,7 +30,7 @@ async fn a_router_that_closes_its_session_past_the_budget_keeps_it_through_a_res
     let speakers = Speakers::start();
     speakers.limit_flowspec_to(20);
     let mut rig = Rig::start(FLOWSPEC).await;
-    rig.replan(|policy| (policy.budget, policy.trusted) = (20, vec![net("192.0.2.0/24")]));
+    rig.replan(|policy| (policy.budget, *policy.trusted) = (20, vec![net("192.0.2.0/24")]));
     let count = |text: &str| speakers.received().keys().filter(|route| route.contains(text)).count();
     rig.install(1, &hosts(2, 9)).await;
     until(18, || count("dst 10.0.2.")).await;
@@ -41,7 +41,7 @@ async fn a_router_that_closes_its_session_past_the_budget_keeps_it_through_a_res
     rig.restart(|world| world.restore_disk(ENFORCER, DiskImage::default())).await;
     until((18, 18), || (count("dst"), count("dst 10.0.3."))).await;
 
-    rig.replan(|policy| policy.trusted = vec![net("198.51.100.0/24")]);
+    rig.replan(|policy| policy.trusted = vec![net("198.51.100.0/24")].into());
     until((18, 9), || (count("dst"), count("src 198.51.100.0/24"))).await;
 }
 
@@ -50,7 +50,7 @@ async fn a_router_that_closes_its_session_past_the_budget_keeps_it_through_a_res
 async fn the_last_tenth_of_the_routes_waits_for_a_large_flood() {
     let speakers = Speakers::start();
     let mut rig = Rig::start(FLOWSPEC).await;
-    rig.replan(|policy| (policy.budget, policy.trusted) = (20, vec![net("192.0.2.0/24")]));
+    rig.replan(|policy| (policy.budget, *policy.trusted) = (20, vec![net("192.0.2.0/24")]));
     rig.commit(1, &hosts(2, 11));
     until((Some(1), only(&["10.0.2.9/32", "10.0.2.10/32"])), || rig.lacks()).await;
     let mut grown = hosts(2, 11);

@@ -76,7 +76,7 @@ fn hosts_that_are_each_seen_to_be_under_their_limit_hold_no_cover() {
 fn a_full_edge_gets_a_cover_only_if_that_frees_routes_and_it_has_its_members_places() {
     for (never, grants) in [("10.0.0.3/32", 1), ("10.0.0.9/32", 2)] {
         let mut rig = Rig::new();
-        rig.replan(|plan| plan.policy.never_block = vec![net(never)]);
+        rig.replan(|plan| plan.policy.never_block = vec![net(never)].into());
         let started = [("10.0.0.1/32", Class::Udp), ("10.0.0.6/32", Class::Gre)].map(|(host, class)| {
             rig.flood(host, class);
             rig.rule(host).version

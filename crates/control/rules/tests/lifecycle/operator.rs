@@ -48,7 +48,7 @@ fn lifting_a_suppression_lets_the_flood_be_blocked_again() {
 fn operators_are_held_to_the_policy_and_the_budget() {
     let mut rig = Rig::new();
     rig.replan(|plan| {
-        plan.policy.never_block = vec![net("10.0.1.0/25")];
+        plan.policy.never_block = vec![net("10.0.1.0/25")].into();
         (plan.policy.widest_v6, plan.policy.budget) = (48, 1);
     });
     for (target, why) in [

@@ -237,7 +237,7 @@ fn an_orphan_is_dismissed_if_its_warrant_is_altered_or_its_rule_is_not_allowed_a
             (orphan.warrants, orphan.target) = (vec![bytes.into()], net("10.0.0.8/32"));
         },
         |rig, _| drop(rig.apply(Command::Pause(true))),
-        |rig, _| rig.replan(|plan| plan.policy.never_block = vec![net(VICTIM)]),
+        |rig, _| rig.replan(|plan| plan.policy.never_block = vec![net(VICTIM)].into()),
         |rig, _| {
             let rule = rig.apply(block(VICTIM)).unwrap().unwrap();
             rig.apply(withdraw(&rule, 0)).unwrap();

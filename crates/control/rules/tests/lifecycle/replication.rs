@@ -42,7 +42,7 @@ proptest! {
             for filter in restored.filters() {
                 prop_assert_eq!(*targets_by_id.entry(filter.rule_id.clone()).or_insert(filter.target), filter.target);
                 prop_assert!(restored.history().all(|ended| *ended.id() != filter.rule_id));
-                prop_assert_eq!(&policy::permit(&rig.plan, filter.target).unwrap().except, &filter.except);
+                prop_assert_eq!(&*policy::permit(&rig.plan, filter.target).unwrap().except, &filter.except);
             }
 
             // A change applies to any copy from its first version on.

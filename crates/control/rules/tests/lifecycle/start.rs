@@ -121,7 +121,7 @@ fn a_rule_is_pending_then_installed_then_withdrawing_then_gone() {
 fn a_rule_spares_other_customers_and_never_block_ranges_and_follows_the_plan() {
     let mut rig = Rig::new();
     rig.replan(|plan| {
-        plan.policy.never_block = vec![net("10.0.0.53/32"), net("10.0.1.200/32"), net("10.9.0.0/24")]
+        plan.policy.never_block = vec![net("10.0.0.53/32"), net("10.0.1.200/32"), net("10.9.0.0/24")].into()
     });
     rig.flood("10.0.0.0/16", Class::Udp);
     let before = rig.rule("10.0.0.0/16");
@@ -158,7 +158,7 @@ fn a_flood_that_may_not_be_blocked_raises_an_alert_and_no_filter() {
         (|rig| rig.replan(|plan| plan.policy.alert_only = true), VICTIM, Unblocked::AlertOnly),
         (|rig| drop(rig.apply(Command::Pause(true))), VICTIM, Unblocked::Paused),
         (
-            |rig| rig.replan(|plan| plan.policy.never_block = vec![net("10.0.0.0/24")]),
+            |rig| rig.replan(|plan| plan.policy.never_block = vec![net("10.0.0.0/24")].into()),
             VICTIM,
             Unblocked::Forbidden(Forbidden::Spared),
         ),

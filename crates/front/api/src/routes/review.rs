@@ -112,7 +112,7 @@ async fn outcome(api: &Api, block: &Block, replaces: bool) -> Result<Review, Err
             existing: ledger.rule(permit.target).map(|rule| Rule::recorded(rule)),
             revision: ledger.rule(permit.target).map_or(0, |rule| rule.exact_revision()),
             suppressed_until: ledger.suppressed_until(permit.target, now),
-            except: permit.except,
+            except: permit.except.to_vec(),
             hits: None,
         })
     });

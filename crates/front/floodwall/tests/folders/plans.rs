@@ -310,7 +310,8 @@ fn files_that_a_reload_refuses_are_refused_at_a_restart_too() {
 
     fs::write(cluster.dir().join("customers.csv"), in_force(&cluster, "customers")).unwrap();
     let config = read(cluster.dir(), "floodwall.toml").replace("trusted = []", "trusted = ['192.0.2.1']");
-    let config = config.replace("budget = 3000", "budget = 1") + "edge.kind = 'bgp'\nedge.api = '127.0.0.1:50051'\nedge.flowspec = {}\n";
+    let config = config.replace("budget = 3000", "budget = 1")
+        + "edge.kind = 'bgp'\nedge.api = '127.0.0.1:50051'\nedge.flowspec = {}\n";
     fs::write(cluster.dir().join("floodwall.toml"), config).unwrap();
     fail_in(cluster.dir(), &["check"], "no IPv4 rule fits");
     restart_controllers(&mut cluster);

@@ -78,7 +78,11 @@ impl Mending {
         let doubt = |skipped| counts.iter().skip(skipped).map(|(_, doubt)| *doubt).sum::<Volume>();
         let (policy, mut own) = (&self.plan.policy, own.clone());
         if policy.trusted.is_empty()
-            && !policy.never_block.iter().any(|spared| target.contains(spared) && target != spared)
+            && !policy
+                .never_block
+                .touching(*target)
+                .iter()
+                .any(|spared| target.contains(spared) && target != spared)
         {
             own.raise(
                 &added

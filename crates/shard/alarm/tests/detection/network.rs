@@ -178,7 +178,7 @@ impl Network {
             [vec![self.row.clone()], self.other_rows.clone()].concat().into(),
             (0..self.shards).map(member).collect(),
         );
-        let policy = Policy { never_block: self.never_block.clone(), ..Policy::default() };
+        let policy = Policy { never_block: self.never_block.clone().into(), ..Policy::default() };
         let mut plan = Plan { version: 1, from: 0, customers, shards: self.shards, members, policy };
         if self.shards > 1 {
             plan.move_rows([Place::whole(self.row.prefix, 0).dealt(4, self.shards)]);

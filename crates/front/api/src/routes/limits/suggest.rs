@@ -501,11 +501,11 @@ mod tests {
         let list = |network: &str| vec![network.parse().unwrap()];
         assert_eq!(is_written(Policy::default()), [true; 3]);
         assert_eq!(
-            is_written(Policy { trusted: list("192.0.2.9/32"), ..Policy::default() }),
+            is_written(Policy { trusted: list("192.0.2.9/32").into(), ..Policy::default() }),
             [false, false, true]
         );
         assert_eq!(
-            is_written(Policy { never_block: list("10.0.0.7/32"), ..Policy::default() }),
+            is_written(Policy { never_block: list("10.0.0.7/32").into(), ..Policy::default() }),
             [false, true, true]
         );
     }

@@ -120,8 +120,8 @@ fn subjects(plan: &Plan) -> BTreeMap<String, Settings> {
 
     let (policy, mut subjects) = (&plan.policy, BTreeMap::new());
     let lists = [
-        ("never_block", &policy.never_block),
-        ("trusted", &policy.trusted),
+        ("never_block", &*policy.never_block),
+        ("trusted", &*policy.trusted),
         ("allowed", &policy.exporters.allowed),
     ];
     for (key, list) in lists {

@@ -356,7 +356,7 @@ mod tests {
     #[test]
     fn traffic_that_may_be_trusted_is_never_a_sure_block_and_none_if_it_raised_no_attack_under_the_same_limit()
      {
-        let policy = Policy { trusted: vec!["192.0.2.9/32".parse().unwrap()], ..Policy::default() };
+        let policy = Policy { trusted: vec!["192.0.2.9/32".parse().unwrap()].into(), ..Policy::default() };
         for (in_force, expected) in [("100k,9M,", &[][..]), ("900k,9M,", &[(Level::Host, false)])] {
             let mut replay = replay("100k,9M,", in_force, &policy);
             replay.handle_peaks(0, &(0..60), [packets(500_000); 3]);

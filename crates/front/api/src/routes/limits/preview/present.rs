@@ -335,7 +335,7 @@ mod tests {
         let text = "customer,prefix,subnet_pps\nouter,10.0.0.0/22,300k\ninner,10.0.0.128/25,5M".into();
         let file = SourceFile { path: "customers.csv".into(), text };
         let customers = parse_customers(&file, &LimitTable::default()).unwrap();
-        let policy = Policy { never_block: vec!["10.0.1.7/32".parse().unwrap()], ..Policy::default() };
+        let policy = Policy { never_block: vec!["10.0.1.7/32".parse().unwrap()].into(), ..Policy::default() };
         let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
         let count =
             |key: &str, packets| traffic::Row::from((key.to_owned(), Count { packets, ..Count::ZERO }));
