@@ -528,6 +528,10 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A comment that `sync` wrote was refused, or came back to life](sync-refuses-its-own-comment.md)
 - [`sync` passed over lines of its list, and took their prefixes away](sync-skips-lines.md)
 - [Two NetBox tenants with one name became one customer](two-tenants-of-one-name.md)
+- [An edit that had been taken back returned when the controllers restarted](undone-edit-returns-at-a-restart.md)
+- [Files that `reload` had refused became the plan at a restart](refused-files-apply-at-a-restart.md)
+- [A spreadsheet's spelling hid an older copy of the customer file](spreadsheet-hides-an-older-copy.md)
+- [`customer set` acknowledged an emptied cell and ignored it](emptied-cell-is-ignored.md)
 
 ## Keys, tokens and bundles
 
@@ -578,6 +582,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Replicas that were starved of processor time looked healthy](replica-behind-looked-healthy.md)
 - [Three starved replicas missed the same bursts](starved-replicas-shared-a-blind-spot.md)
 - [A storm on one row kept another row's flood from being judged](storm-held-up-another-row.md)
+- [A carpet on a row with many inner rows stalled every controller](inner-rows-stall-the-controllers.md)
+- [A long never-block list stalled every controller in a storm](never-block-list-stalls-a-storm.md)
 
 ## Screens, commands and advice
 
