@@ -42,6 +42,22 @@ The account compares the export that a filter should hit with what the edges dro
 - For TCP, the share of the bytes counts if it is higher, since a merged train is one packet to the kernel.
 - A simulated edge drops nothing, so it gives no evidence.
 
+## Real packets
+
+`regressions/matches/random_floods_are_stopped.py` sends forty random floods through nftables, with the counters out of play. These are the floods of its first seed that were still over their limit after 40 s.
+
+| exporter | 0.6.0 | now | the last second over the limit now |
+| --- | --- | --- | --- |
+| softflowd, unsampled | 12 | 0 | the second |
+| softflowd, 1 in 3 | 3 | 0 | the second |
+| pmacct's IPFIX, unsampled | 11 | 0 | the third |
+| pmacct's sFlow, 1 in 2 | 0 | 0 | the first |
+
+## Two attempts that are not in the product
+
+- **Fine matches are never given up.** `Follower::keeping` kept every selector unless the rule was coarse. That mended `known_issue_narrower_matches`, and one of the [16 leaking seeds](matches-that-leak.md) still let a stopped flood through. But one of five mimics at three quarters of the limit then got its service's acknowledgements dropped, and why was not traced.
+- **A total's picks go by address where their loads differ by under two deviations.** The picks then no longer depended on small differences. But in one seed a rest that was exactly at the limit got its next rule 180 ms later than it was owed.
+
 ## What it costs
 
 Thirteen pairs of services and floods ran on real processes, behind sixty sampling routers, with three seeds. A tenth of the flow records had several packets.

@@ -121,6 +121,9 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A mixed flood of low worth was stopped late after collectors restarted](mixed-flood-after-restarts.md)
 - [A row's move restarted the proof of a flood](move-restarted-a-slow-proof.md)
 - [A narrow rule hid floods that it did not match](narrow-rule-hid-other-floods.md)
+- [A rule's collateral left out an operator's matches](collateral-left-out-an-operators-matches.md)
+- [A flood on one host turned its subnet's rule on every neighbour's service](host-flood-widened-its-subnets-rule.md)
+- [One customer's rule hid the floods of another, whom it spares](neighbours-rule-hid-a-spared-flood.md)
 - [A rule matched on lengths and flags that no packet had](matches-on-what-no-edge-sees.md)
 - [Traffic that a match might hit counted as stopped](unsure-traffic-counted-as-stopped.md)
 - [An edge's count of no drops changed nothing](no-drops-changed-nothing.md)

@@ -174,6 +174,11 @@ impl Rule {
         if self.is_lifted() { Matching::NONE } else { self.filter.answer() }
     }
 
+    /// The share of the usual traffic that its matches hit, if that is known. Nothing measures an operator's.
+    pub fn collateral(&self) -> Option<f64> {
+        self.filter.fingerprint.as_ref()?.collateral_share().filter(|_| self.filter.ordered().is_empty())
+    }
+
     /// The second of traffic that proved the flood.
     pub fn measured(&self) -> Volume {
         self.evidence.iter().flat_map(|crossing| &crossing.traffic).map(|(_, volume)| *volume).sum()

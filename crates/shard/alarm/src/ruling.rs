@@ -1,9 +1,11 @@
 //! What a rule really matches, in the form that both halves of the lane ask for.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use floodwall_model::{Action, ClassSet, Filter, Fingerprint, Headers, Manual, Selector};
 use floodwall_wire::alarm::Tag;
+use ipnet::IpNet;
 
 pub(crate) struct Ruling {
     /// Its floods' coarse classes, and the finer matches for those.
@@ -15,6 +17,8 @@ pub(crate) struct Ruling {
     /// Those that it answers floods in, and any others of which it hits some.
     pub(crate) touched: ClassSet,
     pub(crate) selectors: Box<[Selector]>,
+    /// The ranges that it spares, in order.
+    except: Box<[IpNet]>,
 }
 
 impl Ruling {
@@ -27,6 +31,7 @@ impl Ruling {
             whole: filter.whole(),
             touched: selectors.iter().fold(filter.answered().as_matched(), |all, it| all | it.classes()),
             selectors,
+            except: filter.except[..].into(),
         }
     }
 
@@ -35,6 +40,13 @@ impl Ruling {
         self.classes == filter.classes.as_matched()
             && self.fingerprint == filter.fingerprint
             && (&self.manual.0, self.manual.1) == (&filter.manual, filter.action)
+            && *self.except == filter.except
+    }
+
+    #[inline]
+    pub(crate) fn spares(&self, host: IpAddr) -> bool {
+        let before = &self.except[..self.except.partition_point(|range| range.network() <= host)];
+        before.last().is_some_and(|range| range.contains(&host))
     }
 
     #[inline]

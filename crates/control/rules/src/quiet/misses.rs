@@ -22,7 +22,11 @@ pub(super) fn is_missed(
 /// The rule's next wider form, which is its classes whole, and then their protocols. `None` if it has none, or may not take it.
 pub(super) fn widening(rule: &Rule, Context { ledger, plan, .. }: Context<'_>) -> Option<Decision> {
     let filter = &rule.filter;
-    let protocols = ClassSet::from_iter(filter.classes.protocols().map(Protocol::plain)).as_matched();
+    // An exporter may look past an IPv6 extension header, such as AH, that an edge takes for the protocol.
+    let outer =
+        rule.target().addr().is_ipv6().then_some(Protocol::Other).filter(|_| !filter.classes.is_empty());
+    let protocols =
+        ClassSet::from_iter(filter.classes.protocols().chain(outer).map(Protocol::plain)).as_matched();
     let classes =
         [filter.classes, protocols].into_iter().find(|it| !it.without(filter.whole()).is_empty())?;
     let next = |it: &Fingerprint| Fingerprint {

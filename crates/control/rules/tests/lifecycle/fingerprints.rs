@@ -220,3 +220,11 @@ fn a_surviving_replicas_fingerprint_reaches_the_edges_while_nothing_can_be_commi
         "the edges lack the only choice that is checked"
     );
 }
+
+#[test]
+fn a_rules_collateral_is_unknown_once_an_operator_has_added_matches() {
+    let mut rig = fingerprinted();
+    assert_eq!(rig.rule(VICTIM).collateral(), Some(0.01));
+    rig.apply(block(VICTIM)).unwrap();
+    assert_eq!(rig.rule(VICTIM).collateral(), None);
+}

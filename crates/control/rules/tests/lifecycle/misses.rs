@@ -66,3 +66,11 @@ fn an_edge_that_does_not_count_is_silent_or_lacks_the_filter_is_no_evidence_and_
         assert_eq!(rig.unstopped(), []);
     }
 }
+
+#[test]
+fn an_ipv6_flood_that_its_whole_protocol_misses_may_be_behind_an_extension_header() {
+    let (mut rig, host) = (Rig::new(), "2001:db8::7/128");
+    rig.flood(host, Class::Dns);
+    rig.pass(10, &dropping(0));
+    assert_eq!(rig.matches(host), ["udp", "other"]);
+}

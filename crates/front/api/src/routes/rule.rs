@@ -251,7 +251,7 @@ impl Rule {
         let evidence = rule.evidence.as_ref();
         let (matches, fingerprint) = (rule.filter.shown_matches(), rule.filter.fingerprint.as_ref());
         let ends: Option<Vec<_>> = rule.orders.iter().map(|order| order.until).collect();
-        let collateral = fingerprint.and_then(|it| it.collateral_share());
+        let collateral = rule.collateral();
         Self {
             id: rule.id().clone(),
             target: rule.target(),

@@ -546,8 +546,8 @@ impl Detector {
             fitting.follower.iter_mut().for_each(|it| it.handle_change(scope, &before.selectors, now));
         } else if is_due {
             let (view, has_time) = (self.own_specimens(target), self.reviews.has_time());
-            let (recent, follower) =
-                (view.iter().flat_map(|it| it.timed()).collect_vec(), fitting.follower.as_mut()?);
+            let (row, follower) = (self.plan.customers.row_around(target)?, fitting.follower.as_mut()?);
+            let recent = view.iter().flat_map(|it| it.timed_without_rising(target, row)).collect_vec();
             if std::mem::take(&mut fitting.has_more_usual) {
                 follower.set_usual(
                     view.and_then(|it| it.before_flood(fitting.first.0.start, &limits, &self.collectors)),
@@ -555,7 +555,7 @@ impl Detector {
                     before.collateral_share(),
                 );
             }
-            let drops = self.plan.customers.row_around(target).is_some_and(|row| row.action == Action::Drop);
+            let drops = row.action == Action::Drop;
             let rule = (scope, &before.selectors[..]);
             let committed =
                 self.tree.fine.get(&target).filter(|_| drops && has_time && fitting.repeat.is_none());

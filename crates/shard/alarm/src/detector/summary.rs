@@ -4,15 +4,17 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use floodwall_fingerprint::{Peaks, Timed, thin};
-use floodwall_model::{Class, ClassLimit, Portion, Volume};
+use floodwall_model::{Class, ClassLimit, Level, Portion, Row, Volume};
 use floodwall_wire::alarm::{Description, Tag};
 use floodwall_wire::dual::Source;
+use ipnet::IpNet;
 use itertools::Itertools;
 
 use super::CollectorId;
 use super::collectors::Collectors;
 use super::proof::seconds;
 use super::series::{Slice, second_of};
+use super::track::Test;
 use crate::SECOND;
 
 /// A specimen is kept for this long after it has arrived, or for as long again as its flow lasted.
@@ -34,6 +36,8 @@ const STARTED: (Slice, f32) = (8 * SECOND, 8.0);
 /// A short span with so many specimens may lose this part of its packets at its start.
 const MANY: usize = 64;
 const LEAD: f32 = 0.05;
+/// Fewer specimens show no rate.
+const FEW: usize = 8;
 /// Specimens count as new for this long after the newest has arrived.
 const NEW: Slice = SECOND / 2;
 /// Pulses are looked for in so many spans of this length, which is that of the shortest flood.
@@ -151,6 +155,16 @@ impl Summary {
     }
 }
 
+/// Whether the first few or more of some traffic, which is in the order of its age, are over a limit.
+fn outruns(traffic: &[Timed], ClassLimit { classes, limit }: &ClassLimit) -> bool {
+    let mut load = 0.0;
+    traffic.iter().filter(|it| classes.contains(it.portion.class)).enumerate().any(|(nth, it)| {
+        let [packets, bytes] = it.portion.amounts.map(|amount| amount as u64);
+        load += limit.load(Volume { packets, bytes }) as f32;
+        nth + 1 >= FEW && load >= it.ago[0] - traffic[0].ago[1]
+    })
+}
+
 pub(super) struct View<'a> {
     specimens: Vec<&'a Specimen>,
     known_from: &'a [Option<Slice>],
@@ -164,7 +178,28 @@ impl View<'_> {
         self.specimens.iter().map(|it| it.timed(self.present, new_from)).collect()
     }
 
-    /// Where each of those was exported.
+    /// The same for a target, less the narrower ones whose newest unstopped traffic comes faster than their own limits allow. Those
+    /// are on course to get rules, and whether they do is for the exact sums to say.
+    pub(super) fn timed_without_rising(&self, target: IpNet, row: &Row) -> Vec<Timed> {
+        let mut all = self.specimens.iter().zip(self.timed()).collect_vec();
+        for level in [Level::Host, Level::Subnet] {
+            let like = row.target(level, target.addr());
+            if like.prefix_len() <= target.prefix_len() {
+                break;
+            }
+            let (limits, passing) =
+                (Test::Chosen.limits(row, like), all.iter().filter(|(it, _)| !it.tag.is_hit()));
+            let mut inner = passing.map(|(it, timed)| (row.target(level, it.host), *timed)).into_group_map();
+            inner.retain(|_, own| {
+                own.sort_by(|one, other| one.ago[0].total_cmp(&other.ago[0]));
+                limits.iter().any(|limit| outruns(own, limit))
+            });
+            all.retain(|(it, _)| !inner.contains_key(&row.target(level, it.host)));
+        }
+        all.into_iter().map(|(_, timed)| timed).collect()
+    }
+
+    /// Where each of [`Self::timed`] was exported.
     pub(super) fn origins(&self) -> impl Iterator<Item = (CollectorId, Source)> {
         self.specimens.iter().map(|it| (it.collector, it.source))
     }

@@ -75,7 +75,9 @@ impl Rules {
         let rules = tables
             .filter_map(|(host_bits, table)| table.get(&bits_of(host).unbounded_shr((*host_bits).into())));
         let (class, mut is_first) = (tag.class(), true);
-        for Rule { ruling, changed_at, .. } in rules.filter(|rule| rule.ruling.touched.contains(class)) {
+        for Rule { ruling, changed_at, .. } in
+            rules.filter(|rule| rule.ruling.touched.contains(class) && !rule.ruling.spares(host))
+        {
             let is_settled = Some(ruling.fingerprint.is_none() || self.running - *changed_at >= UNSETTLED);
             if ruling.hits_whole(*tag) {
                 return is_settled;

@@ -47,6 +47,26 @@ fn a_carpet_under_every_rows_limit_gets_the_fewest_rules_in_time_behind_any_rout
     }
 }
 
+/// Each replica has sums of its own, and all of their picks become rules.
+#[test]
+#[should_panic(expected = "are picked by some replica")]
+fn known_issue_small_differences_between_hosts_do_not_change_which_are_picked() {
+    let picks = (0..4).flat_map(|lightest| {
+        let mut network = customer(300);
+        for nth in 0..4 {
+            network.send(
+                PROMPT,
+                &hosts_of(nth)[..1],
+                Class::Udp,
+                if nth == lightest { 185.0 } else { 200.0 },
+                2000..6000,
+            );
+        }
+        network.play(6000).rules_at(6000).into_keys()
+    });
+    assert_eq!(picks.unique().count(), 3, "too many are picked by some replica");
+}
+
 #[test]
 fn a_flood_at_twice_a_total_worth_twenty_is_stopped_in_time() {
     let mut network = customer(20);

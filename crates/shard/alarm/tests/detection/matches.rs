@@ -283,6 +283,19 @@ fn a_carpet_gets_one_narrow_rule() {
 }
 
 #[test]
+fn a_flood_on_one_host_is_no_leak_of_its_subnets_rule() {
+    for seed in 0..10 {
+        let mut shard = Shard::new(vec![row("10.1.0.0/16", [100, 300, 20_000])]).seeded(seed);
+        let (all, carpet) = (hosts("10.1.2.0/24"), [udp(1.0, 37810..=37810, 9987, 400..=500)]);
+        shard.carry(&all, &voice(), 150.0, 0..END + 2000);
+        shard.carry(&all, &carpet, 900.0, ONSET..ONSET + 3000);
+        shard.carry(&victim(), &voice()[..1], 300.0 + 200.0 * seed as f64, END..END + 2000);
+        assert_eq!(targets(&shard.play()), ["10.1.2.0/24", "10.1.2.3/32"]);
+        assert_parted(&shard, "10.1.2.0/24".parse().unwrap(), (&voice(), &carpet), ONSET + 1000);
+    }
+}
+
+#[test]
 fn what_gets_past_its_hosts_rules_counts_for_a_subnet_and_what_they_hit_does_not() {
     for (per_host, is_blocked) in [(15.0, false), (60.0, true)] {
         let mut shard = Shard::new(vec![row("10.1.0.0/16", [100, 200, 20_000])]);

@@ -127,3 +127,15 @@ fn a_ninth_signature_costs_the_service_nothing() {
         assert!(harm == 0.0 && dropped >= 0.95 && most <= Some(8), "{}", shard.story());
     }
 }
+
+#[test]
+fn a_rule_hides_no_flood_on_a_range_that_it_spares() {
+    let mut shard = Shard::new(["10.1.0.0/16", "10.1.2.0/24"].map(|it| row(it, [100, 1000, 20_000])).into());
+    let (wide, except) = ("10.1.0.0/16".parse().unwrap(), vec!["10.1.2.0/24".parse().unwrap()]);
+    shard.set_filter(wide, Some(Filter { classes: Protocol::Udp.classes(), except, ..empty_filter(wide) }));
+    shard.carry(&victim(), &voice(), 20.0, 0..24_000);
+    shard.carry(&victim(), &reflection(37810, 1300), 300.0, ONSET..24_000);
+    shard.carry(&victim(), &reflection(3283, 400), 210.0, 22_000..24_000);
+    shard.play();
+    assert!(shard.dropped(host(), &reflection(3283, 400), 23_000) >= 0.9, "{}", shard.story());
+}
