@@ -89,7 +89,7 @@ fn when_the_counted_copy_stops_a_burst_is_found_in_the_spare_and_the_seconds_tha
     export(&mut shard, 0..1, (&victim(), Udp), 4000, 0..6000);
     export(&mut shard, 1..2, (&victim(), Udp), 4000, 0..12_000);
     export(&mut shard, 1..2, (&hosts("10.1.9.9/32"), Udp), 150, 6000..7000);
-    assert_eq!(targets(&shard.play_until(7500)), ["10.1.9.9/32"]);
+    assert_eq!(targets(&shard.play_until(7500)), ["10.1.2.3/32", "10.1.9.9/32"]);
     shard.detector.handle_lacking_totals(START.epoch() + 6..START.epoch() + 8);
     shard.detector.count_spare_signs(1);
     shard.forwarders[1].handle_spares(&"a".into(), Vec::new());
