@@ -53,6 +53,8 @@ The account compares the export that a filter should hit with what the edges dro
 | pmacct's IPFIX, unsampled | 11 | 0 | the third |
 | pmacct's sFlow, 1 in 2 | 0 | 0 | the first |
 
+A second seed ran beside other tests on the same five cores. All of its 160 floods were stopped too, but the slowest took 9, 3, 6 and 2 s. Whether the load explains that was not checked.
+
 ## Two attempts that are not in the product
 
 - **Fine matches are never given up.** `Follower::keeping` kept every selector unless the rule was coarse. That mended `known_issue_narrower_matches`, and one of the [16 leaking seeds](matches-that-leak.md) still let a stopped flood through. But one of five mimics at three quarters of the limit then got its service's acknowledgements dropped, and why was not traced.
