@@ -6,4 +6,4 @@
 
 **Fix.** The replica's time is [shared by real cost](../shares-of-time.md).
 
-**Test.** `innocent_hosts_near_a_low_limit_make_no_poll_long_and_delay_no_flood_in_any_row` in `crates/shard/alarm/tests/detection/turns.rs`.
+**Test.** `innocent_hosts_near_a_low_limit_make_no_poll_long_and_delay_no_flood_in_any_row` in `crates/shard/alarm/tests/detection/turns.rs`, and `regressions/stress/busy_hosts_delay_every_block.py`.

@@ -7,19 +7,31 @@ use std::cell::Cell;
 
 /// So many additions of running sums take as long as one share, and so does one test of chance.
 pub(super) const TEST: usize = 8;
+/// A judgement that has cost this much, about a tenth of a second, makes only the fewest tests from then on.
+pub(super) const ALLOWANCE: usize = 4_000_000;
 
 thread_local! {
     static ADDITIONS: Cell<usize> = const { Cell::new(0) };
+    /// The count at which the judgement in hand has had its allowance.
+    static SPENT_AT: Cell<usize> = const { Cell::new(usize::MAX) };
 }
 
 #[inline]
 pub(super) fn count(additions: usize) {
-    ADDITIONS.set(ADDITIONS.get().wrapping_add(additions));
+    ADDITIONS.set(ADDITIONS.get() + additions);
 }
 
-/// Does some work, and returns its cost.
+/// Whoever leaves tests out for this must prove nothing that they would not.
+#[inline]
+pub(super) fn is_spent() -> bool {
+    ADDITIONS.get() >= SPENT_AT.get()
+}
+
+/// Makes a judgement, and returns its cost.
 pub(super) fn measure(work: impl FnOnce()) -> usize {
     let before = ADDITIONS.get();
+    SPENT_AT.set(before + ALLOWANCE * TEST);
     work();
-    ADDITIONS.get().wrapping_sub(before) / TEST
+    SPENT_AT.set(usize::MAX);
+    (ADDITIONS.get() - before) / TEST
 }

@@ -108,6 +108,7 @@ pub(super) fn prove_with(
             continue;
         }
         let ends = trial.new_crossings(limit);
+        let effort = if meter::is_spent() { Effort::HASTY } else { effort };
         let busiest = |ends: &[Slice]| ends.iter().rev().copied().max_by(|a, b| trial.by_load(*a, *b));
         let Some(mut end) = busiest(&ends[..ends.len().min(SECOND as usize)]) else { continue };
         let (latest, earlier) = ends.split_at(ends.len().min(TESTED_ENDS));
@@ -145,6 +146,11 @@ pub(super) fn flooded_until(shares: &[Share], limits: &[ClassLimit]) -> Option<S
         let most = |it: &Share| it.amount().load(units(limit.limit)) * f64::from(it.part_in_a_second());
         if left.clone().map(most).sum::<f64>() <= 1.0 {
             return None;
+        }
+        if meter::is_spent() {
+            // With no time for the tests, every crossing may be a flood.
+            let likely = Series::new(range.clone(), left);
+            return likely.ends().rfind(|end| likely.span(*end, SECOND).load(units(limit.limit)) > OVER);
         }
         let trial = Trial::new(range.clone(), left.collect(), limit);
         trial.runs(range.start).into_iter().rfind(|run| trial.is_flood(run))?.last().copied()
@@ -278,7 +284,11 @@ impl<'a> Trial<'a> {
                 let (end, inner) = self.trimmed(end, *length);
                 self.all.series.span(end, inner).load(self.all.units) > OVER * seconds(*length)
             };
-            let longer = self.all.lengths(end).filter(|length| *length > SECOND);
+            let longer = self
+                .all
+                .lengths(end)
+                .filter(|length| *length > SECOND)
+                .step_by(if meter::is_spent() { Effort::HASTY.ends } else { 1 });
             if let Some(length) = [SECOND].into_iter().chain(longer).find(is_over) {
                 let mut first = end - length + SECOND;
                 while let Some(joined) = found.pop_if(|last| first <= last.end() + 1) {
@@ -312,7 +322,14 @@ impl<'a> Trial<'a> {
                 let shares = self.shares.iter().copied().filter(|share| share.grade <= *grade);
                 Pool::new(self.likely().range.clone(), shares, self.all.units)
             };
-            grades.iter().rev().step_by(self.effort.pools).skip(1).map(up_to).collect()
+            grades
+                .iter()
+                .rev()
+                .step_by(self.effort.pools)
+                .skip(1)
+                .take_while(|_| !meter::is_spent())
+                .map(up_to)
+                .collect()
         });
         lighter.iter().map(|pool| pool.strongest(end)).fold(self.all.strongest(end), stronger)
     }
@@ -323,12 +340,12 @@ impl<'a> Trial<'a> {
         ends.chunk_by(|one, next| next - one <= SECOND).map(<[Slice]>::to_vec).collect()
     }
 
-    /// Whether a run of crossings beats chance, at its end or where it is busiest.
+    /// Whether a run of crossings beats chance, at its end or where it is busiest. With no time to tell, it may.
     fn is_flood(&self, run: &[Slice]) -> bool {
         let tested = run.iter().rev().step_by(4).take(10).copied().chain(self.busiest(run).take(10));
         tested
             .chain(self.closings_after(run[run.len() - 1]))
-            .any(|end| self.strongest(end).0 >= chance::THRESHOLD)
+            .any(|end| self.strongest(end).0 >= chance::THRESHOLD || meter::is_spent())
     }
 
     /// The ends of the seconds that are over the limit with traffic that has lately arrived, the newest first.

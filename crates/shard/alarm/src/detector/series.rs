@@ -261,7 +261,7 @@ impl Series {
             let end = &mut before[place((share.last + 1).min(range.end)) + 1];
             *end = *end - each;
         }
-        meter::count(2 * before.len());
+        meter::count(6 * before.len());
         let (mut rate, mut sum) = (Amount::default(), Amount::default());
         for place in &mut before {
             rate += *place;

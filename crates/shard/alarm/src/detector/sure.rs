@@ -4,6 +4,7 @@
 //! the intervals that are no longer than the span, every one that opened before it has closed by its end. So the span holds
 //! those that have closed less those that opened too soon, and two running sums give that for any span. Longer
 //! intervals would be taken off without having been added. They are kept apart, in four bands for each doubling of slack.
+//! A judgement that has spent its allowance has one, which leaves more samples out of short spans.
 
 use std::ops::Range;
 
@@ -32,8 +33,9 @@ impl Sure {
         let exact = shares.inspect(|share| loose.extend(Some(*share).filter(|it| it.slack > 0)));
         let exact = Series::new(range.clone(), exact.filter(|share| share.slack == 0));
         loose.sort_by_key(|share| share.slack);
+        let finer = if meter::is_spent() { 0 } else { 2 };
         let band_of =
-            |share: &Share| (share.slack.ilog2(), share.slack >> share.slack.ilog2().saturating_sub(2));
+            |share: &Share| (share.slack.ilog2(), share.slack >> share.slack.ilog2().saturating_sub(finer));
         let bands = loose.chunk_by(|one, other| band_of(one) == band_of(other)).map(|shares| {
             let (opened, closed): (Vec<_>, Vec<_>) =
                 shares.iter().filter_map(|share| share.opened_and_closed(range.start)).unzip();

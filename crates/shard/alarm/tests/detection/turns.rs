@@ -84,3 +84,25 @@ fn no_number_of_watches_makes_a_sum_of_every_record() {
     shard.play_until(-2600);
     assert!(shard.sums < 500, "{} of 10,000 innocent records came as sums", shard.sums);
 }
+
+#[test]
+fn no_mix_of_rates_and_slack_makes_one_look_take_long() {
+    let mut shard = Shard::with_collectors(vec![row("10.1.0.0/16", [20, 200, 1 << 30])], 1);
+    let subnet = hosts("10.1.0.0/24");
+    // Each host has had one heavy sample, which crosses its limit and proves nothing.
+    for (host, power) in subnet.iter().flat_map(|host| (0..16).map(move |power| (*host, power))) {
+        for _ in 0..if power < 8 { 4 } else { 1 } {
+            let at = START.plus_ms(shard.random.random_range(-20_000..0));
+            let mut odd = Sample { rate: 1 << power, ..sample(host, Udp, at) };
+            odd.slack.early_ms = shard.random.random_range(0..900);
+            shard.samples.push((START, odd));
+        }
+    }
+    shard.poll_ms = Some(20);
+    for ms in (0..=600).step_by(20) {
+        let before = shard.detector.cost();
+        shard.play_until(ms);
+        let cost = shard.detector.cost() - before;
+        assert!(cost <= 4 * POLL_COST, "the poll at {ms} ms cost {cost}");
+    }
+}

@@ -19,9 +19,12 @@ use itertools::Itertools;
 use super::choice::Choice;
 use super::series::Slice;
 use super::track::{TRIAL_MS, Track};
-use super::{Detector, WORK_PER_POLL};
+use super::{Detector, WORK_PER_POLL, meter};
 use crate::HORIZON;
 use crate::scale::Scale;
+
+/// A customer rests this much longer for each allowance that its judgement has cost, up to four.
+const REST_MS: i64 = 500;
 
 /// A watch starts this long before its customer was warm, which shows what was usual.
 const LEAD_MS: i64 = 3000;
@@ -163,7 +166,9 @@ impl Detector {
         for (_, name) in due {
             let mut customer = self.customers.watched.remove(&name).expect("it is listed");
             let picked = customer.picks.len();
-            work += self.judge_customer(&mut customer, found);
+            let tests = meter::measure(|| work += self.judge_customer(&mut customer, found));
+            work += tests;
+            customer.due = customer.due.plus_ms(REST_MS * (tests / meter::ALLOWANCE).min(4) as i64);
             self.new_proofs += customer.picks.len().saturating_sub(picked) as u64;
             let is_needed = self.now < customer.track.warm_until
                 || !(customer.picks.is_empty() && customer.ruled.is_empty())
