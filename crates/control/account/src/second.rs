@@ -296,6 +296,16 @@ impl Second {
         if is_exported { others } else { self.counted_of(others) }
     }
 
+    /// The most that was dropped on its way to the rows inside the target, and is not in the export.
+    pub(crate) fn hidden_in_inner_rows(&self, classes: ClassSet) -> Volume {
+        let (mut pooled, nothing) = (self.clone(), ByClass::default());
+        let apart = pooled.entry.counted.iter_mut().filter(|it| it.place == Place::InnerRow);
+        apart.for_each(|it| it.place = Place::Anywhere);
+        let theirs = pooled.counters_of(classes).filter(|it| it.place != Place::OwnRow);
+        let theirs = theirs.map(|it| it.rate.less(it.exported)).sum();
+        pooled.most(&nothing, classes, pooled.shown_beside(&nothing, classes)).zip(theirs, u64::min)
+    }
+
     fn inner_rows_in(&self, counted: &Counted) -> Volume {
         let shards = self.entry.inner_rows.iter().filter(|_| counted.place == Place::Anywhere);
         shards.map(|(_, traffic)| traffic.sum(counted.classes)).sum()

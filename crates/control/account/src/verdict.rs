@@ -24,7 +24,8 @@ const SAMPLING_MARGIN: f64 = 1.5;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ceiling {
     pub on: ClassLimit,
-    /// It applies to each host or subnet inside a cover, and not to the whole target.
+    /// It applies to each host or subnet inside a cover, and not to the whole target. With [`Level::Prefix`] it is for the
+    /// narrower rows inside, and only for what the filter hides of them, since replicas prove the floods that they see.
     pub each: Option<Level>,
     /// A flood has crossed it.
     pub is_crossed: bool,
@@ -98,6 +99,10 @@ fn cases<'a>(terms: &Terms, export: &'a Export) -> Vec<Case<'a>> {
 }
 
 impl Case<'_> {
+    fn is_for_inner_rows(&self) -> bool {
+        self.ceiling.each == Some(Level::Prefix)
+    }
+
     /// Whether a counter holds only the addresses that the ceiling is for.
     fn owns(&self, counted: &Counted, book: &Book) -> bool {
         let is_own_row = counted.place == Place::OwnRow
@@ -150,7 +155,7 @@ impl Account {
         let (second, unread) = (book.second(epoch, &self.edges), Export::default());
         let export = second.entry.export.as_deref().unwrap_or(&unread);
         let mut cases = cases(terms, export);
-        if cases.iter().any(|case| case.is_flood(&second, book)) {
+        if cases.iter().any(|case| !case.is_for_inner_rows() && case.is_flood(&second, book)) {
             return Verdict::Flood;
         }
         if !second.is_read() {
@@ -159,6 +164,8 @@ impl Account {
         cases.retain(|case| {
             case.ceiling.on.limit != Limit::NONE && !(case.ceiling.on.classes & terms.flooded).is_empty()
         });
+        let inner =
+            Vec::from_iter(cases.extract_if(.., |case| case.is_for_inner_rows()).map(|it| it.ceiling.on));
         let is_under_wider = second.entry.counted.iter().any(|it| it.place == Place::UnderWider);
         let wider = around(&self.wide, target).take_while(|_| is_under_wider);
         let in_part =
@@ -174,6 +181,9 @@ impl Account {
         };
         if let Some(case) = cases.iter().find(|case| is_over(case, Volume::ZERO)) {
             return self.why_over(case, &second, book, epoch);
+        }
+        if inner.iter().any(|on| reaches(second.hidden_in_inner_rows(on.classes), on.limit)) {
+            return Verdict::Neighbours;
         }
         // A rule that has nothing to stop lets nothing through by ending, whatever the others drop.
         if second.most(&export.judged, second.stopped, Volume::ZERO) != Volume::ZERO {

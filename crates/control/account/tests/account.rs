@@ -89,6 +89,15 @@ fn drops(epoch: Epoch, filters: Vec<Dropped>) -> Drops {
 
 /// Judges one second of one edge against a limit on all of a target's traffic.
 fn judge((target, pps): (&str, u64), filters: Vec<Dropped>, in_inner_rows: u64) -> Verdict {
+    judge_each(None, (target, pps), filters, in_inner_rows)
+}
+
+fn judge_each(
+    each: Option<Level>,
+    (target, pps): (&str, u64),
+    filters: Vec<Dropped>,
+    in_inner_rows: u64,
+) -> Verdict {
     let mut account = account(1);
     account.handle_drops(&edge(0), &drops(5, filters));
     // Two shards have half of that each, and every replica of them says so.
@@ -100,7 +109,7 @@ fn judge((target, pps): (&str, u64), filters: Vec<Dropped>, in_inner_rows: u64) 
     let readings = vec![Reading { target: net(target), export, ..Reading::default() }];
     account.handle_readings(0, Readings { epoch: 5, readings, ..Readings::default() });
     let on = ClassLimit { classes: ClassSet::ALL, limit: Limit { pps, ..Limit::NONE } };
-    let ceilings = vec![Ceiling { on, each: None, is_crossed: true }];
+    let ceilings = vec![Ceiling { on, each, is_crossed: true }];
     account.judge(net(target), 5, &Terms { ceilings, flooded: ClassSet::ALL, peak: Volume::ZERO })
 }
 
@@ -161,7 +170,18 @@ fn an_inner_rows_drops_hold_a_rule_only_if_nothing_tells_them_from_a_carpet() {
     assert_eq!([judge(Some(SUBNET), 0), judge(None, 0)], [Verdict::Flood, Verdict::Neighbours]);
 }
 
-/// The same goes for a wider rule's packets to the host and to its neighbours.
+#[test]
+fn an_inner_rows_own_limit_is_compared_only_with_drops_that_may_be_hiding_its_flood() {
+    let judge = |cell, exported| {
+        let filters = vec![line(SUBNET, scope(Protocol::Tcp, cell), 1500, 1500)];
+        judge_each(Some(Level::Prefix), (SUBNET, 1000), filters, exported)
+    };
+    assert_eq!([judge(Some(SERVER), 0), judge(None, 0)], [const { Verdict::Neighbours }; 2]);
+    let shown = [judge(Some(SUBNET), 0), judge(Some(SERVER), 1500), judge(None, 1500)];
+    assert_eq!(shown, [const { Verdict::Quiet }; 3]);
+}
+
+/// A posted counter is also the same for a wider rule's packets to the host and to its neighbours.
 #[test]
 fn a_wider_rules_drops_hold_a_hosts_rule_only_if_they_may_be_the_hosts() {
     let judge = |cell, own| {

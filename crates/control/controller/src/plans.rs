@@ -85,6 +85,10 @@ pub enum Rejection {
         "{0} was retired, which revoked its key; retire it in these files too, or give it a new key with `floodwall replace`"
     )]
     Retired(NodeName),
+    #[error(
+        "{0} rules are in force, which is over that budget, and none can share a cover in a pause; resume first"
+    )]
+    BudgetTooLowInPause(usize),
 }
 
 /// What a controller found in its files as it started.

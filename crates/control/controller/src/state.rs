@@ -205,6 +205,7 @@ impl State {
     }
 
     /// Nothing evicts an operator's rule, so a plan may not lower the budget below those that it would leave in force.
+    /// In a pause that goes for every rule, since none can give way to a cover.
     fn check_budget(&self, Draft { plan, .. }: &Draft, at: Time) -> Result<(), Rejection> {
         if self.registry.newest().is_none_or(|newest| newest.policy.budget <= plan.policy.budget) {
             return Ok(());
@@ -212,7 +213,14 @@ impl State {
         let mut ledger = self.ledger.clone();
         ledger.apply_plan(plan, at);
         let own = ledger.rules().filter(|rule| matches!(rule.origin, Origin::Operator { .. })).count();
-        if own > plan.policy.budget as usize { Err(Rejection::BudgetTooLow(own)) } else { Ok(()) }
+        let (all, budget) = (ledger.rules().len(), plan.policy.budget as usize);
+        if own > budget {
+            Err(Rejection::BudgetTooLow(own))
+        } else if all > budget && ledger.is_paused() {
+            Err(Rejection::BudgetTooLowInPause(all))
+        } else {
+            Ok(())
+        }
     }
 
     /// A refusal is kept too, or a try that arrives after it could still make the change.

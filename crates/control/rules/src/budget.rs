@@ -148,6 +148,8 @@ pub(crate) fn allot(
         }
         for claim in group.claims {
             match claim {
+                // It might share a cover, but none is made in a pause.
+                Claim::Rule(_) if ledger.is_paused() => {}
                 Claim::Rule(rule) => allotment.evicted.push((rule.target(), rule.id().clone(), rule.version)),
                 Claim::Flood(flood) => allotment.crowded_out.push(flood.target()),
             }

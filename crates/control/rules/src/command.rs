@@ -121,6 +121,9 @@ pub struct Floods {
     pub rules: Vec<IpNet>,
     /// The targets whose alerts it ends.
     pub alerts: Vec<IpNet>,
+    /// One is a part of a large flood on its customer's total, which its own traffic may not show.
+    #[serde(default)]
+    pub is_of_large_total: bool,
 }
 
 /// An operator's orders for one target.

@@ -22,6 +22,7 @@ use crate::orphans::Hearing;
 use crate::pending::Pending;
 use crate::quiet::{Alerts, Heard, Standing, TimeSteps};
 use crate::sightings::Sightings;
+use crate::verdict::is_makeshift;
 use crate::{Ledger, Origin, Rule, Unblocked, budget, is_fresh};
 
 /// How often the leader looks for what else there is to commit.
@@ -117,7 +118,9 @@ impl Decider {
     /// Readings are for the account.
     pub fn handle_evidence(&mut self, _replica: &NodeName, evidence: Evidence, context: Context<'_>) {
         if let Evidence::Crossings { rules_version, crossings } = evidence {
-            crossings.into_iter().for_each(|crossing| self.handle_crossing(crossing, rules_version, context));
+            for (load, crossing) in flood::whole_loads(&crossings, context.plan).into_iter().zip(crossings) {
+                self.handle_crossing(crossing, load, rules_version, context);
+            }
         }
     }
 
@@ -196,11 +199,14 @@ impl Decider {
                 self.called.remove(&target);
                 last_crossings.extend(self.watches.remove(&target).and_then(|watch| watch.last_crossing));
             }
-            let answered = ledger.alerts_in(target).filter(|alert| ledger.blocking(alert).is_some());
+            let answered =
+                ledger.alerts_in(target).filter(|alert| ledger.blocking(alert, context.plan).is_some());
             self.answered.extend(answered.map(|alert| alert.target()));
         }
         self.pending.sweep(&touched, context);
-        for crossing in last_crossings {
+        for (load, crossing) in
+            flood::whole_loads(&last_crossings, context.plan).into_iter().zip(last_crossings)
+        {
             let ended_on_quiet = ledger.past(crossing.target).is_some_and(|past| past.quiet_after.is_some());
             let is_back =
                 ended_on_quiet && holds_only(&crossing) && is_fresh(crossing.arrived_at, context.now);
@@ -209,7 +215,7 @@ impl Decider {
             {
                 self.keep_filters_until = Some(context.instant + KEEP_FILTERS_FOR);
             }
-            self.handle_crossing(crossing, ledger.version(), context);
+            self.handle_crossing(crossing, load, ledger.version(), context);
         }
     }
 
@@ -231,8 +237,9 @@ impl Decider {
             self.handle_commit(context);
             self.installations.take_turn(context.ledger);
             let ledger = context.ledger;
-            self.answered
-                .retain(|target| ledger.alert(*target).is_some_and(|it| ledger.blocking(it).is_some()));
+            self.answered.retain(|target| {
+                ledger.alert(*target).is_some_and(|it| ledger.blocking(it, context.plan).is_some())
+            });
             self.unnoted.sweep(context);
             self.pending.resend(RENEW_WARRANTS, context.instant);
         }
@@ -259,7 +266,13 @@ impl Decider {
         self.pending.poll_provisional(most, context)
     }
 
-    fn handle_crossing(&mut self, mut crossing: Crossing, rules_version: u64, context: Context<'_>) {
+    fn handle_crossing(
+        &mut self,
+        mut crossing: Crossing,
+        load: f64,
+        rules_version: u64,
+        context: Context<'_>,
+    ) {
         let (ledger, target) = (context.ledger, crossing.target);
         if !is_fresh(crossing.arrived_at, context.now) {
             return;
@@ -290,12 +303,12 @@ impl Decider {
         if alert.is_some() || ledger.past(target).is_some_and(|past| past.ended_at > crossing.detected_at) {
             crossing.detected_at = crossing.detected_at.max(crossing.arrived_at);
         }
-        let rule = ledger.answering(target);
+        let rule = ledger.stopping(target, context.plan);
         let holds_only = holds_only(&crossing);
         if holds_only && rule.is_none() {
             return;
         }
-        if alert.is_some_and(|alert| !self.renew_alert(alert, &crossing, context)) && rule.is_none() {
+        if alert.is_some_and(|alert| !self.renew_alert(alert, &crossing, load, context)) && rule.is_none() {
             return;
         }
         if let Some(rule) = rule.filter(|_| !crossing.built_in) {
@@ -313,17 +326,21 @@ impl Decider {
             let watch = self.watch(rule, context);
             watch.handle_proof(proved_in);
             if holds_only || rule.matched().holds(&crossing.matching()) {
-                watch.last_crossing = Some(crossing);
-                return;
+                if !is_makeshift(rule, &crossing, context) {
+                    watch.last_crossing = Some(crossing);
+                    return;
+                }
+                watch.last_crossing = Some(crossing.clone());
             }
         }
         let matched = rule.map(|rule| rule.matched().classes).unwrap_or_default();
-        self.pending.handle_flood(Flood::new(crossing, rules_version, context.instant), matched, context);
+        let flood = Flood::new(crossing, rules_version, context.instant).within(load);
+        self.pending.handle_flood(flood, matched, context);
     }
 
     /// Notes that an alert's flood goes on, and says whether to judge it again. In a storm, tens of thousands may wait
     /// for a place, and only a pass over all rules could find them a cover.
-    fn renew_alert(&mut self, alert: &Rule, crossing: &Crossing, context: Context<'_>) -> bool {
+    fn renew_alert(&mut self, alert: &Rule, crossing: &Crossing, load: f64, context: Context<'_>) -> bool {
         let watch = self.alert_watch(alert, context.instant);
         let age = Duration::from_millis(context.now.ms_since(crossing.arrived_at).max(0) as u64);
         if context.instant - watch.crossed > age {
@@ -331,7 +348,7 @@ impl Decider {
             watch.rate = crossing.traffic.iter().map(|(_, volume)| *volume).sum();
         }
         let has_room =
-            context.ledger.rules().len() < budget::places(&context.plan.policy, flood::is_large(crossing));
+            context.ledger.rules().len() < budget::places(&context.plan.policy, load >= flood::LARGE);
         let is_due =
             has_room || alert.origin != Origin::Alert(Unblocked::Budget) || context.instant >= watch.retry_at;
         if is_due {

@@ -8,7 +8,7 @@ use floodwall_account::{Account, DUE_SECONDS, Terms};
 use floodwall_model::{Abilities, Epoch, Escalation, Filter, Mitigation, Row, Threshold, Volume};
 
 use crate::verdict::obstacle;
-use crate::{Context, Measure, Order, Origin, Rule, order};
+use crate::{Context, Measure, Order, Rule, order};
 
 /// A flood must be over a size for this many seconds in a row. A backlog or a late report swells only one or two.
 const UP_SECONDS: usize = 3;
@@ -21,7 +21,7 @@ const DOWN_SECONDS: Epoch = 30;
 pub(crate) fn steps(
     row: &Row,
     filter: &Filter,
-    origin: &Origin,
+    is_cover: bool,
     orders: &[Order],
     abilities: Abilities,
 ) -> Escalation {
@@ -32,7 +32,7 @@ pub(crate) fn steps(
         false => Escalation::NONE,
     };
     // A cover's size adds up several floods and the innocent addresses between them.
-    if *origin == Origin::Cover && steps.blackhole.size().is_some() {
+    if is_cover && steps.blackhole.size().is_some() {
         steps.blackhole = Threshold::Never;
     }
     match order::step(orders) {
@@ -63,7 +63,8 @@ pub(crate) fn due_step(
     let (target, step, now, customers) =
         (rule.target(), rule.filter.step(), context.now.epoch(), &context.plan.customers);
     let row = customers.row(customers.covering(target).filter(|_| !rule.is_lifted())?);
-    let steps = steps(row, &rule.filter, &rule.origin, &rule.orders, context.ledger.abilities());
+    let steps =
+        steps(row, &rule.filter, context.ledger.is_cover(rule), &rule.orders, context.ledger.abilities());
     if nearest(steps, step) != step {
         return Some((nearest(steps, step), Volume::ZERO));
     }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use floodwall_model::{
-    ClassLimit, ClassSet, Crossing, Epoch, Filter, Instant, Matching, RuleId, Time, Volume,
+    ClassLimit, ClassSet, Crossing, Epoch, Filter, Instant, Level, Matching, Plan, RuleId, Time, Volume,
 };
 use floodwall_wire::rules::ProvisionalFilter;
 use ipnet::IpNet;
+use itertools::Itertools;
 
 use crate::rule::add_crossed;
 use crate::warrant::Warrant;
@@ -65,6 +66,11 @@ impl Flood {
             provisional_id: None,
             evidence,
         }
+    }
+
+    /// Has it rank with the whole that it is a part of, which is so many times the limit.
+    pub(crate) fn within(self, whole: f64) -> Self {
+        Self { load: self.load.max(whole), ..self }
     }
 
     /// A flood whose filter an edge already has.
@@ -207,6 +213,7 @@ impl Flood {
     /// Adds it to the floods that a rule takes on.
     pub(crate) fn join(&self, floods: &mut Floods, ledger: &Ledger) {
         add_crossed(&mut floods.crossed, &self.crossed);
+        floods.is_of_large_total |= self.evidence.level == Level::Customer && self.is_large();
         floods.alerts.extend(ledger.alert(self.target()).map(|alert| alert.target()));
     }
 }
@@ -218,9 +225,24 @@ fn load(crossing: &Crossing, matched: ClassSet) -> f64 {
     crossing.limit.limit.load(traffic.map(|(_, volume)| *volume).sum())
 }
 
-/// Whether a crossing shows a flood for which the last tenth of the budget is kept.
-pub(crate) fn is_large(crossing: &Crossing) -> bool {
-    load(crossing, ClassSet::NONE) >= LARGE
+/// The size of the flood behind each of one replica's crossings, in multiples of its limit. The targets that were picked
+/// for a customer's total in one span share one flood.
+pub(crate) fn whole_loads(crossings: &[Crossing], plan: &Plan) -> Vec<f64> {
+    let mut loads = Vec::from_iter(crossings.iter().map(|it| load(it, ClassSet::NONE)));
+    let picks = crossings.iter().enumerate().filter(|(_, it)| it.level == Level::Customer);
+    let picks = picks.filter_map(|(at, it)| {
+        let row = plan.customers.row_around(it.target)?;
+        Some(((&row.customer, it.span_end), (row.prefix, it.target, at)))
+    });
+    for mut parts in picks.into_group_map().into_values() {
+        parts.sort_unstable();
+        // A target's traffic includes that of the narrower ones in its row.
+        let outermost =
+            parts.iter().dedup_by(|outer, inner| outer.0 == inner.0 && outer.1.contains(&inner.1));
+        let whole = outermost.map(|(.., at)| loads[*at]).sum();
+        parts.iter().for_each(|(.., at)| loads[*at] = whole);
+    }
+    loads
 }
 
 /// Whether a crossing names no class beyond those of its target's rule. It may hold that rule or replace its fingerprint,

@@ -91,6 +91,7 @@ impl Ledger {
             Command::Installed { version, rules } => self.installed(*version, rules),
             Command::Describe(descriptions) => self.describe(descriptions),
             Command::Quiet(ended) => self.expire(ended, at, &EndedBy::Quiet),
+            Command::Evict(_) if self.is_paused() => {}
             Command::Evict(ended) => self.expire(ended, at, &EndedBy::Plan(Unblocked::Budget)),
             Command::Lift(_) | Command::Sift(_) | Command::Inherit(_) if self.is_paused() => {}
             Command::Lift(rules) => self.note_each(rules, at, &Change::Lifted, plan),
@@ -106,7 +107,7 @@ impl Ledger {
             Command::Sift(rules) => self.sift(rules, at),
             Command::Inherit(rules) => self.inherit_orders(rules, at),
             Command::Expire => self.expire_orders(at, plan),
-            Command::Answered(alerts) => self.answered(alerts, at),
+            Command::Answered(alerts) => self.answered(alerts, at, plan),
             Command::Block(block) => return self.block(block, false, at, plan).map(Some),
             Command::Replace(block) => return self.block(block, true, at, plan).map(Some),
             Command::Withdraw(withdrawal) => return self.withdraw(withdrawal, at).map(Some),
@@ -148,7 +149,7 @@ impl Ledger {
                 });
             match permit {
                 Ok(permit) => {
-                    self.review_hold(&rule, permit.row);
+                    self.review_hold(&rule, permit.row, plan);
                     let filter =
                         self.filter_at(rule.filter.step(), &permit, &rule.filter, &rule.origin, &rule.orders);
                     if filter != rule.filter || permit.row.customer != rule.customer {
@@ -269,12 +270,30 @@ impl Ledger {
             if !nearest.contains(&target) {
                 // Any rule that holds the target and sorts before this one holds this one too.
                 around = enclosing(*nearest, target)?;
-            } else if *nearest == target || (rule.origin == Origin::Cover && !is_spared()) {
+            } else if *nearest == target || (self.is_cover(rule) && !is_spared()) {
                 return Some(rule);
             } else {
                 around = nearest.supernet()?;
             }
         }
+    }
+
+    /// The same, unless it is a cover that lets through more than the target's own row would.
+    pub(crate) fn stopping(&self, target: IpNet, plan: &Plan) -> Option<&Arc<Rule>> {
+        self.answering(target).filter(|rule| {
+            rule.target() == target
+                || (plan.customers.row_around(target))
+                    .is_none_or(|row| rule.filter.action.allowed_bps() <= row.action.allowed_bps())
+        })
+    }
+
+    /// A cover stays one under an operator's orders, for as long as it has its floods' matches.
+    pub(crate) fn is_cover(&self, rule: &Rule) -> bool {
+        self.would_be_cover(&rule.filter, &rule.origin)
+    }
+
+    fn would_be_cover(&self, filter: &Filter, origin: &Origin) -> bool {
+        *origin == Origin::Cover || (!filter.classes.is_empty() && self.notes(filter.target).was_cover)
     }
 
     /// The id of the next rule on a target.

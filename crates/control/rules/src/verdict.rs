@@ -30,7 +30,31 @@ impl Verdict<'_> {
 }
 
 pub(crate) fn judge<'a>(flood: &Flood, context: Context<'a>) -> Verdict<'a> {
-    judge_beside(flood, context.ledger.answering(flood.target()), context)
+    let rule = context.ledger.stopping(flood.target(), context.plan);
+    if rule.is_some_and(|rule| is_makeshift(rule, &flood.evidence, context) && may_part(flood, context))
+        && let own @ Verdict::Start(_) = judge_beside(flood, None, context)
+    {
+        return own;
+    }
+    judge_beside(flood, rule, context)
+}
+
+/// Whether a cover lacks something that a flood's own rule would have: the terms of its row, a blackhole for its size, or
+/// matches that outlast an operator's order. It then answers for the flood only while that can have no rule.
+pub(crate) fn is_makeshift(
+    cover: &Rule,
+    flood: &Crossing,
+    Context { ledger, plan, .. }: Context<'_>,
+) -> bool {
+    cover.target() != flood.target
+        && plan.customers.row_around(flood.target).is_some_and(|row| {
+            let size = row.escalation.within(ledger.abilities()).blackhole.size();
+            !row.prefix.contains(&cover.target())
+                || size.is_some_and(|size| size.load(flood.volume()) >= 1.0)
+                || (!cover.orders.is_empty()
+                    && cover.matched().holds(&flood.matching())
+                    && !cover.filter.matching().holds(&flood.matching()))
+        })
 }
 
 /// The verdict if `rule` is the one that answers for the flood's target.
@@ -72,13 +96,16 @@ pub(crate) fn judge_beside<'a>(
     }
 }
 
-/// Whether a flood inside a cover gets a rule of its own, so that the cover's other addresses lose nothing more. That
-/// takes a place in the budget, and a wider cover that the edges already have is not taken back.
+/// Whether a flood inside a cover gets a rule of its own, so that the cover's other addresses lose nothing more.
 fn is_better_apart(flood: &Flood, rule: &Rule, context: Context<'_>) -> bool {
     rule.target() != flood.target()
         && !flood.matching.classes.without(rule.filter.classes).is_empty()
-        && has_room(flood, 0, context)
-        && (flood.provisional_since.is_none() || flood.provisional_id.is_some())
+        && may_part(flood, context)
+}
+
+/// A rule inside a cover takes a place in the budget, and a wider cover that the edges already have is not taken back.
+fn may_part(flood: &Flood, context: Context<'_>) -> bool {
+    has_room(flood, 0, context) && (flood.provisional_since.is_none() || flood.provisional_id.is_some())
 }
 
 /// Whether a flood is from a replica that had missed a plan, which gives its target other limits or addresses, or sifts

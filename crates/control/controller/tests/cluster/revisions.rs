@@ -123,6 +123,21 @@ async fn the_budget_cannot_fall_below_the_operators_rules() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_budget_cannot_fall_below_the_rules_in_force_during_a_pause() {
+    let (cluster, mut lower) = (Cluster::running(1).await, plan("acme"));
+    lower.policy.budget = 1;
+    for last in [4, 5] {
+        cluster.flood(host(last));
+    }
+    sleep(Duration::from_secs(3)).await;
+    let controller = &cluster.controllers["c0"];
+    controller.command(Command::Pause(true)).await.unwrap();
+    assert_eq!(force(controller, lower.clone()).await, Err(Rejection::BudgetTooLowInPause(2).into()));
+    controller.command(Command::Pause(false)).await.unwrap();
+    force(controller, lower).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_number_of_an_abandoned_plan_is_no_base_though_the_restored_plan_only_moved_rows() {
     let mut cluster = Cluster::running(1).await;
     cluster.controllers["c0"].move_rows(1, Vec::new()).await.unwrap();

@@ -10,7 +10,7 @@ use ipnet::IpNet;
 use crate::rule::add_crossed;
 use crate::verdict::{alert_only, obstacle};
 use crate::{
-    Change, Decision, Decisions, EndedBy, EventKind, Floods, Ledger, Origin, Rule, Unblocked, policy,
+    Change, Decision, Decisions, EndedBy, EventKind, Floods, Ledger, Origin, Rule, Unblocked, policy, quiet,
 };
 
 pub(crate) const HOLD_SECONDS: u32 = 60;
@@ -30,10 +30,21 @@ impl Ledger {
     }
 
     /// Gives an automatic rule its row's hold under a new plan. The quiet seconds that it has had still count.
-    pub(super) fn review_hold(&mut self, rule: &Rule, row: &Row) {
+    pub(super) fn review_hold(&mut self, rule: &Rule, row: &Row, plan: &Plan) {
         let hold = rule.hold_seconds.map(|_| self.next_hold(rule.target(), row, rule.acknowledged_at));
         if let Some(rule) = self.rules.get_mut(&rule.target()).filter(|it| it.hold_seconds != hold) {
             Arc::make_mut(rule).hold_seconds = hold;
+        }
+        self.hold_for_inner_rows(rule.target(), plan);
+    }
+
+    /// A cover may hide a flood in any row that it filters, so it takes the longest of their holds.
+    pub(super) fn hold_for_inner_rows(&mut self, target: IpNet, plan: &Plan) {
+        if self.rule(target).is_some_and(|rule| rule.origin == Origin::Cover) {
+            let hold = quiet::filtered_rows(target, plan).filter_map(|row| row.limits.hold_s()).max();
+            if let Some(rule) = self.rules.get_mut(&target).filter(|it| it.hold_seconds < hold) {
+                Arc::make_mut(rule).hold_seconds = hold;
+            }
         }
     }
 
@@ -104,10 +115,15 @@ impl Ledger {
                 add_crossed(&mut rule.crossed, &floods.crossed);
                 self.start(rule);
                 self.take_on(floods, filter.target, &filter.rule_id, at);
+                self.hold_for_inner_rows(filter.target, plan);
+                if floods.is_of_large_total {
+                    self.enlarge(&[(filter.target, filter.rule_id.clone())], at);
+                }
             }
             Decision::Widen { target, id, matching, floods } => {
                 self.widen(*target, matching, floods, at, plan);
                 self.take_on(floods, *target, id, at);
+                self.hold_for_inner_rows(*target, plan);
             }
             Decision::Alert { customer, evidence, why } => self.raise(customer, evidence, *why, at),
             Decision::Covered(evidence) => self.note_covered(evidence),
@@ -206,10 +222,10 @@ impl Ledger {
         }
     }
 
-    pub(super) fn answered(&mut self, alerts: &[(IpNet, RuleId)], at: Time) {
+    pub(super) fn answered(&mut self, alerts: &[(IpNet, RuleId)], at: Time, plan: &Plan) {
         for (target, id) in alerts {
             if let Some(rule) =
-                self.alert(*target).filter(|alert| alert.id() == id).and_then(|it| self.blocking(it))
+                self.alert(*target).filter(|alert| alert.id() == id).and_then(|it| self.blocking(it, plan))
             {
                 self.end_alert(*target, at, EndedBy::Replaced(rule.id().clone()));
             }
@@ -217,8 +233,8 @@ impl Ledger {
     }
 
     /// The rule that has come to match an alert's flood.
-    pub(crate) fn blocking(&self, alert: &Rule) -> Option<&Arc<Rule>> {
-        self.answering(alert.target()).filter(|rule| rule.matched().holds(&alert.filter.matching()))
+    pub(crate) fn blocking(&self, alert: &Rule, plan: &Plan) -> Option<&Arc<Rule>> {
+        self.stopping(alert.target(), plan).filter(|rule| rule.matched().holds(&alert.filter.matching()))
     }
 
     fn raise(&mut self, customer: &str, evidence: &Crossing, why: Unblocked, at: Time) {

@@ -9,7 +9,7 @@ use floodwall_model::{
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Hooks, Ledger, Origin, Rule, SealKey, policy};
+use crate::{Change, Hooks, Ledger, Rule, SealKey, policy};
 
 /// How many of a cover's floods are kept.
 const COVERED: usize = 16_384;
@@ -83,7 +83,7 @@ impl Ledger {
     }
 
     pub(super) fn note_covered(&mut self, evidence: &Crossing) {
-        let is_cover = |rule: &&Arc<Rule>| rule.origin == Origin::Cover && rule.target() != evidence.target;
+        let is_cover = |rule: &&Arc<Rule>| self.is_cover(rule) && rule.target() != evidence.target;
         if let Some(cover) = self.answering(evidence.target).filter(is_cover).map(|rule| rule.target()) {
             self.notes_mut(cover).cover(evidence);
         }

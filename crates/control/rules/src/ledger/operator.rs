@@ -158,6 +158,7 @@ impl Ledger {
             (rule.filter, rule.origin, rule.hold_seconds, rule.orders) =
                 (filter, origin, hold_seconds, orders);
         });
+        self.hold_for_inner_rows(target, plan);
     }
 
     pub(super) fn withdraw(&mut self, withdrawal: &Withdrawal, at: Time) -> Result<Arc<Rule>, Refusal> {

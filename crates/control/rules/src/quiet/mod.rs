@@ -26,8 +26,8 @@ use self::count::Count;
 pub(crate) use self::count::Standing;
 pub use self::held::Held;
 pub(crate) use self::steps::TimeSteps;
-pub(crate) use self::terms::overall_limit;
-use crate::{Context, Origin, Rule};
+pub(crate) use self::terms::{filtered_rows, overall_limit};
+use crate::{Context, Rule};
 
 /// Call `handle_time` before anything else at a new moment, and give the decider what `poll` returns a few times a second.
 #[derive(Debug, Default)]
@@ -93,7 +93,7 @@ impl Counts {
                     .chain(self.rules.keys().chain(self.alerts.keys()).copied())
                     .collect(),
             };
-        let is_cover = |target: &IpNet| ledger.rule(*target).is_some_and(|rule| rule.origin == Origin::Cover);
+        let is_cover = |target: &IpNet| ledger.rule(*target).is_some_and(|rule| ledger.is_cover(rule));
         let covers = BTreeSet::from_iter(touched.iter().copied().filter(is_cover));
         for target in touched {
             let rule = ledger.rule(target);
@@ -217,7 +217,7 @@ impl Counts {
         let standing = count.standing(account, rule, &terms, context);
         // A cover stands for the hosts inside it. Any other wide rule is free to go, and the inner one then sees it all.
         for (wider, epoch) in split {
-            if context.ledger.rule(wider).is_some_and(|it| it.origin == Origin::Cover) {
+            if context.ledger.rule(wider).is_some_and(|it| context.ledger.is_cover(it)) {
                 self.rules.entry(wider).and_modify(|cover| cover.note(epoch, Verdict::Flood, now));
             }
         }

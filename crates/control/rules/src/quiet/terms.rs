@@ -5,6 +5,7 @@ use floodwall_model::{ClassLimit, ClassSet, Epoch, Level, Limit, Plan, Row};
 use ipnet::IpNet;
 
 use crate::ledger::Notes;
+use crate::rule::add_crossed;
 use crate::{Context, Origin, Rule, policy};
 
 /// What an operator's rule stops whole is no part of a flood that has widened it.
@@ -88,6 +89,12 @@ fn ceilings(rule: &Rule, plan: &Plan) -> Vec<Ceiling> {
             ceilings.push(Ceiling { on, each: Some(level), is_crossed });
         }
         ceilings.extend(by_class(Some(Level::Host)));
+        let each = Some(Level::Prefix);
+        ceilings.extend(tightest_inside(target, plan).into_iter().map(|on| Ceiling {
+            on,
+            each,
+            is_crossed: false,
+        }));
         for crossed in rule.crossed.iter().filter(|it| !is_by_chosen && !it.is_of_total()) {
             let each = if crossed.classes == ClassSet::ALL {
                 level_of(crossed.limit, row)
@@ -109,6 +116,26 @@ fn ceilings(rule: &Rule, plan: &Plan) -> Vec<Ceiling> {
     };
     let is_host = target.prefix_len() == target.max_prefix_len();
     [overall(limit, None)].into_iter().chain(by_class(None).filter(|_| is_host)).collect()
+}
+
+/// The narrower rows inside a target that its rule does not spare.
+pub(crate) fn filtered_rows(target: IpNet, plan: &Plan) -> impl Iterator<Item = &Row> {
+    let spared = policy::permit(plan, target).map_or_else(|_| [target].into(), |permit| permit.except);
+    plan.customers.inside(target).filter(move |row| {
+        let before = &spared[..spared.partition_point(|range| *range <= row.prefix)];
+        row.prefix != target && before.last().is_none_or(|range| !range.contains(&row.prefix))
+    })
+}
+
+/// For each set of classes, the least traffic that is a flood somewhere in those rows.
+fn tightest_inside(target: IpNet, plan: &Plan) -> Vec<ClassLimit> {
+    let mut tightest = Vec::new();
+    for Row { limits, .. } in filtered_rows(target, plan) {
+        let overall =
+            Level::ALL.map(|level| ClassLimit { classes: ClassSet::ALL, limit: limits.chosen(level) });
+        add_crossed(&mut tightest, overall.iter().chain(limits.by_class.iter()));
+    }
+    tightest
 }
 
 /// The narrowest level that a converted rule's limit may be of. Rules do not record that, and a wider one only holds a cover longer.

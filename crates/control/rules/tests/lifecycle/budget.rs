@@ -244,3 +244,15 @@ fn a_new_flood_gets_its_filter_however_many_wait_and_the_one_that_gives_way_is_c
     rig.hear(rig.crossing(&host(10_000, 9), Class::Udp));
     assert_eq!((rig.provisional_up_to(1)[0].target, rig.decider.take_shed()), (net(&host(10_000, 9)), 1));
 }
+
+#[test]
+fn a_pause_that_overtakes_a_lowered_budget_ends_no_rule() {
+    let mut rig = with_budget(9, &["10.0.0.4/32", "10.0.0.5/32"]);
+    rig.replan(|plan| plan.policy.budget = 1);
+    rig.apply(Command::Pause(true)).unwrap();
+    rig.pass(3, &Second::quiet());
+    assert_eq!(rig.targets(), ["10.0.0.4/32", "10.0.0.5/32"]);
+    rig.apply(Command::Pause(false)).unwrap();
+    rig.pass(1, &Second::quiet());
+    assert_eq!(rig.targets(), ["10.0.0.4/31"]);
+}

@@ -2,6 +2,7 @@
 
 mod account;
 mod budget;
+mod cover_terms;
 mod covers;
 mod edges;
 mod escalation;

@@ -274,9 +274,13 @@ impl Rig {
     }
 
     pub(crate) fn hear_from_version(&mut self, rules_version: u64, crossing: Crossing) {
+        self.hear_together(rules_version, vec![crossing]);
+    }
+
+    pub(crate) fn hear_together(&mut self, rules_version: u64, crossings: Vec<Crossing>) {
         self.decider.handle_evidence(
             &"replica-0".into(),
-            Evidence::Crossings { rules_version, crossings: vec![crossing] },
+            Evidence::Crossings { rules_version, crossings },
             context!(self),
         );
     }

@@ -66,3 +66,23 @@ fn a_second_whose_total_is_overdue_is_in_doubt_and_a_quiet_one_is_not() {
         assert_eq!(rig.account().second(VICTIM.parse().unwrap(), epoch).is_total_doubted(), is_doubted);
     }
 }
+
+#[test]
+fn the_parts_of_a_flood_at_ten_times_a_total_get_the_last_tenth_of_the_budget() {
+    for (each, places) in [(16_000, 2), (8000, 0)] {
+        let mut rig = Rig::new();
+        set_total(&mut rig, Some(2000));
+        rig.replan(|plan| plan.policy.budget = 20);
+        (0..18).for_each(|host| drop(rig.apply(block(&format!("10.0.9.{host}/32")))));
+        let part = |target| Crossing {
+            level: Level::Customer,
+            limit: ClassLimit { classes: ClassSet::ALL, limit: limit(2000) },
+            traffic: vec![(Class::Udp, packets(each))],
+            ..rig.crossing(target, Class::Udp)
+        };
+        rig.hear_together(rig.ledger.version(), [VICTIM, "10.0.2.7/32"].map(part).into());
+        assert_eq!(rig.provisional().len(), places);
+        rig.lead();
+        assert_eq!([rig.targets().len(), rig.large().len()], [18 + places; 2]);
+    }
+}
