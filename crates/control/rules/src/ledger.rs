@@ -34,6 +34,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::journal::Journal;
 use crate::prefix::enclosing;
+use crate::verdict::alert_only;
 use crate::{
     Change, Command, Description, EndedBy, Ending, Event, EventKind, Origin, Progress, Refusal, Rule,
     SealKey, Unblocked, policy,
@@ -144,14 +145,17 @@ impl Ledger {
             let is_operators = matches!(rule.origin, Origin::Operator { .. });
             let permit =
                 policy::permit(plan, rule.target()).map_err(Unblocked::Forbidden).and_then(|permit| {
-                    let alert_only = !is_operators && (plan.policy.alert_only || permit.row.alert_only);
-                    if alert_only { Err(Unblocked::AlertOnly) } else { Ok(permit) }
+                    alert_only(plan, &permit).filter(|_| !is_operators).map_or(Ok(permit), Err)
                 });
             match permit {
                 Ok(permit) => {
                     self.review_hold(&rule, permit.row, plan);
+                    let mut kept = rule.filter.clone();
+                    if alert_only(plan, &permit).is_some() {
+                        kept.set_matching(Matching::NONE);
+                    }
                     let filter =
-                        self.filter_at(rule.filter.step(), &permit, &rule.filter, &rule.origin, &rule.orders);
+                        self.filter_at(rule.filter.step(), &permit, &kept, &rule.origin, &rule.orders);
                     if filter != rule.filter || permit.row.customer != rule.customer {
                         let is_kept = permit.row.customer == rule.customer;
                         let change = if is_kept { Change::Replanned } else { Change::Reassigned };

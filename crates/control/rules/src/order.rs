@@ -52,7 +52,7 @@ impl Order {
         outlasts
             && match self.measure.as_match(by_row).zip(other.measure.as_match(by_row)) {
                 Some((own, theirs)) => own.holds(theirs),
-                None => self.measure.step() == other.measure.step(),
+                None => self.measure == other.measure,
             }
     }
 

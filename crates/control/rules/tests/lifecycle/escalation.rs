@@ -1,8 +1,8 @@
 //! A rule's steps between filter, diversion and blackhole.
 
 use floodwall_model::Mitigation::{Blackhole, Divert, Filter};
-use floodwall_model::{Abilities, Action, Class, Escalation, Mitigation, Row, Threshold};
-use floodwall_rules::{Block, Command};
+use floodwall_model::{Abilities, Action, Class, ClassSet, Escalation, Mitigation, Row, Threshold};
+use floodwall_rules::{Block, Command, Measure};
 
 use crate::rig::*;
 
@@ -158,4 +158,18 @@ fn a_flood_on_an_operators_rule_takes_no_further_step_once_the_plan_is_alert_onl
     rig.apply(Command::Block(Block::new(net(VICTIM), Class::Icmp.into(), None, "bob"))).unwrap();
     rig.replan(|plan| plan.policy.alert_only = true);
     assert_eq!(step_after(&mut rig, 10, &seen(500)), Filter);
+}
+
+#[test]
+fn an_order_by_consent_does_not_erase_a_forced_one() {
+    let (mut rig, mut consenting) = (Rig::new(), rows());
+    consenting[0].escalation = Escalation::BLACKHOLE;
+    rig.replan(|plan| plan.customers = consenting.into());
+    for (by, is_forced) in [("admin", true), ("responder", false)] {
+        let measures = vec![Measure::Step { step: Mitigation::Blackhole, is_forced }];
+        rig.apply(Command::Block(Block { measures, ..Block::new(net(VICTIM), ClassSet::ALL, None, by) }))
+            .unwrap();
+    }
+    rig.replan(|plan| plan.customers = rows().into());
+    assert_eq!(rig.rule(VICTIM).filter.step(), Mitigation::Blackhole);
 }

@@ -47,3 +47,12 @@ fn drops_under_the_limit_and_samples_over_it_by_chance_keep_nothing() {
         assert_eq!(ordered_for_twenty_seconds(&["udp"]).lasts(&second), Some(20));
     }
 }
+
+#[test]
+fn alert_only_ends_a_floods_matches_beside_an_order() {
+    let mut rig = Rig::flooded();
+    let order = Block::new(net(VICTIM), Class::Gre.into(), None, "operator");
+    rig.apply(Command::Block(order)).unwrap();
+    rig.replan(|plan| plan.policy.alert_only = true);
+    assert_eq!(rig.matches(VICTIM), ["gre"]);
+}
