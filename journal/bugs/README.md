@@ -160,6 +160,12 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A cover was judged by its sum, and not by its hosts](cover-judged-by-its-sum.md)
 - [A cover kept the limits that its floods had crossed](cover-kept-the-limits-of-its-floods.md)
 - [A cover that was made during a cut ended in mid-flood](cover-made-in-a-cut-ended.md)
+- [An order on a cover got half of its row blocked](order-on-a-cover-blocked-half-a-row.md)
+- [A cover overrode the terms of a row inside it](cover-overrode-an-inner-row.md)
+- [A flood at 16 times a total got no reserved place](large-total-got-no-reserved-place.md)
+- [A lower budget during a pause unblocked floods](lower-budget-in-a-pause.md)
+- [`alert_only` left a flood's matches beside an order](alert-only-left-matches-beside-an-order.md)
+- [An order by consent erased a forced one](consented-order-erased-a-forced-one.md)
 - [A dissolved row's rule can end just after its flood is back](dissolved-rows-rule-ends-though-flood-is-back.md)
 - [Diverted traffic was taken for quiet](diverted-traffic-was-taken-for-quiet.md)
 - [Drops were judged by the wrong class's limit, both ways](drops-and-class-limits.md)
