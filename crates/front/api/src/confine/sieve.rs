@@ -39,8 +39,12 @@ fn withheld(value: &Value) -> Value {
     if value.is_array() { Value::Array(Vec::new()) } else { Value::Null }
 }
 
+/// The flags that vouch for a withheld figure become false.
 fn withhold(object: &mut Map<String, Value>, is_meant: impl Fn(&str) -> bool) {
-    object.iter_mut().filter(|(name, _)| is_meant(name)).for_each(|(_, value)| *value = withheld(value));
+    object
+        .iter_mut()
+        .filter(|(name, _)| is_meant(name))
+        .for_each(|(_, value)| *value = if value.is_boolean() { false.into() } else { withheld(value) });
 }
 
 impl Sieve<'_> {
