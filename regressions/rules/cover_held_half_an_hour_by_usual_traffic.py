@@ -21,5 +21,5 @@ with Cluster(settings={"budget": 10 if CONTROL else 1}) as cluster:
     if not cluster.held():
         broken("no rule")
     gone = wait_for(lambda: not cluster.held(), 90, 0.5)
-    held = {target: rule["live"]["held"] for target, rule in cluster.rules().items()}
+    held = {target: rule["live"] and rule["live"]["held"] for target, rule in cluster.rules().items()}
 finish(gone is not None and gone < 67, f"the filters went {took(gone, 90)} {held}")
