@@ -48,3 +48,23 @@ def report(cluster, attack_id):
     """The facts at the top of the customer's report."""
     page = must(cluster, f"/attacks/{attack_id}/report")
     return {name: html.unescape(re.sub("<.*?>", " | ", text)) for name, text in re.findall("<dt>(.*?)</dt><dd>(.*?)</dd>", page)}
+
+
+def reload(cluster, customers):
+    """Applies a customer file, and waits until it is in effect."""
+    sleep_until(must(cluster, "/reload", {"customers": customers, "based_on": must(cluster, "/plans")["version"]})["from"] + 1)
+
+
+def wait_saved(cluster, minute):
+    until(lambda: (answer := api(cluster, f"/minutes/{minute}"))[0] == 200 and answer[1]["saved"], 240, "the saved minute")
+
+
+def volume_holds(cluster, end, sent):
+    """Judges the period's volume, once the records of floods that end then are saved, and their rules are withdrawn."""
+    sleep_until(end + 10)
+    for rule in must(cluster, "/rules")["rules"]:
+        must(cluster, f"/rules/{rule['id']}", method="DELETE")
+    time.sleep(10)
+    volume = must(cluster, "/summary")["summary"]["volume"]
+    least, most = volume["at_least"]["packets"], volume["at_most"]["packets"]
+    return 0.95 * least <= sent <= 1.05 * most, f"{sent:,} packets were sent, and the volume is {least:,} to {most:,}"

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use floodwall_api::routes::limits::preview::{Findings, Preview, Proposed};
+use floodwall_api::routes::summary::Figure;
 use floodwall_config::{Config, SourceFile};
 use floodwall_model::{Level, Time};
 use ureq::http::Method;
@@ -66,11 +67,10 @@ fn print(all: &Findings, title: &str, slices: Option<usize>) -> Result<()> {
         let target = if it.level == Level::Customer { "total of all rows".into() } else { target };
         let outcome = it.alert.as_ref().map_or("blocked".into(), |why| format!("alert: {why}"));
         let outcome = it.doubt.iter().fold(outcome, |_, why| format!("cannot tell: {why}"));
-        let is_least = it.level == Level::Customer && slices.is_some() && it.doubt.is_none();
         table.row([
             it.customer.clone(),
             target,
-            format!("{}{}", if is_least { "≥ " } else { "" }, units::traffic(it.peak)),
+            Figure { at_least: it.peak, at_most: it.peak_at_most }.in_words(units::traffic),
             units::limit(it.limit.into()),
             when,
             outcome,

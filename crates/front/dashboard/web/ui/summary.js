@@ -26,7 +26,7 @@ const bits = (second) => rate(second, "bytes");
 const bytes = (volume) => si(volume.bytes, "B");
 
 /** @param {Figure} figure @param {(volume: Volume) => string} show */
-function ends({ at_least, at_most }, show) {
+export function ends({ at_least, at_most }, show) {
   if (!at_most) return at_least.packets ? bounded(show(at_least), true) : UNKNOWN;
   return [...new Set([show(at_least), show(at_most)])].join(" to ");
 }

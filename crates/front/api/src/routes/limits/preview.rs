@@ -8,6 +8,7 @@
 
 mod past;
 mod present;
+mod total;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -30,11 +31,13 @@ use crate::{Api, Error, schema};
 
 const MAY_BE_EXEMPT: &str = "it may be from trusted sources or to never-block addresses";
 const MAY_BE_NEIGHBOURS: &str = "the count of a light host may include its neighbours";
+const MAY_BE_NARROWER: &str = "it may be the traffic of narrower targets that are over their own limits";
 const MAY_BE_HIDDEN: &str =
     "the edges dropped traffic that was not exported, and their counters leave its size open";
 /// What stands for drops that nobody counted. It is over every limit that is set.
 const ANY_AMOUNT: Volume = Volume { packets: 1 << 48, bytes: 1 << 52 };
 const ALERT_ONLY: &str = "the row is alert-only";
+const NOT_CHOSEN: &str = "nobody chose this limit";
 
 /// Files to try. One that is left out is as in the plan in force.
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -90,9 +93,12 @@ pub struct Finding {
     pub target: IpNet,
     #[schema(value_type = String)]
     pub level: Level,
-    /// The busiest second. For a light host it is an upper bound, and for a total that was surely crossed a lower one.
+    /// The least that the busiest second had. A light host's may include its neighbours.
     #[schema(value_type = schema::Volume)]
     pub peak: Volume,
+    /// The most that it had. Null if that is not known.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub peak_at_most: Option<Volume>,
     #[schema(value_type = Object)]
     pub limit: Limit,
     /// Why it would only raise an alert. Null if it would be blocked.
@@ -111,23 +117,10 @@ impl Finding {
     fn judge(row: &Row, level: Level, target: IpNet, peak: Volume, at: Epoch) -> Option<Self> {
         let (limit, alert) = match (row.chosen_limit(target), row.limit(target)) {
             (chosen, _) if chosen.load(peak) > 1.0 => (chosen, row.alert_only.then_some(ALERT_ONLY)),
-            (_, limit) if limit.load(peak) > 1.0 => (limit, Some("nobody chose this limit")),
+            (_, limit) if limit.load(peak) > 1.0 => (limit, Some(NOT_CHOSEN)),
             _ => return None,
         };
         Some(Self::once(row, level, target, (peak, limit), alert, at))
-    }
-
-    /// `row` stands for all of its customer's.
-    fn judge_total(row: &Row, peak: Volume, at: Epoch) -> Option<Self> {
-        let limit = row.limits.total().filter(|limit| limit.load(peak) > 1.0)?;
-        Some(Self::once(
-            row,
-            Level::Customer,
-            row.prefix,
-            (peak, limit),
-            row.alert_only.then_some(ALERT_ONLY),
-            at,
-        ))
     }
 
     /// The first of its row's limits by protocol that a host is over.
@@ -147,7 +140,25 @@ impl Finding {
         at: Epoch,
     ) -> Self {
         let (customer, alert) = (row.customer.clone(), alert.map(String::from));
-        Self { customer, target, level, peak, limit, alert, doubt: None, slices: 1, first: at, last: at }
+        let (peak_at_most, first, last) = (Some(peak), at, at);
+        Self {
+            customer,
+            target,
+            level,
+            peak,
+            peak_at_most,
+            limit,
+            alert,
+            doubt: None,
+            slices: 1,
+            first,
+            last,
+        }
+    }
+
+    /// Whether it is a flood of its own, which its customer's total may leave out.
+    fn is_over_chosen_limit(&self) -> bool {
+        self.alert.as_deref() != Some(NOT_CHOSEN)
     }
 
     /// Whether a host is over its limit only if the doubt in its count, a thousandth of all traffic, is its own.
@@ -181,31 +192,49 @@ struct Trial {
     in_force: Arc<Plan>,
     /// The proposed rows whose counts may hold traffic that detection leaves out.
     with_exempt: BTreeSet<RowId>,
+    /// The customers with totals who would lose addresses.
+    shrunk: BTreeSet<String>,
 }
 
 impl Trial {
     fn new(plan: Plan, in_force: Arc<Plan>) -> Self {
-        Self { with_exempt: rows_with_exempt_traffic(&plan), plan, in_force }
+        let prefixes = [&plan, &*in_force].into_iter().flat_map(|it| it.customers.rows()).map(|it| it.prefix);
+        let losers = prefixes.filter_map(|prefix| {
+            let was = in_force.customers.row_around(prefix).filter(|was| was.limits.total().is_some())?;
+            let is_lost = plan.customers.row_around(prefix).is_none_or(|row| row.customer != was.customer);
+            is_lost.then(|| was.customer.clone())
+        });
+        Self { with_exempt: rows_with_exempt_traffic(&plan), shrunk: losers.collect(), plan, in_force }
+    }
+
+    fn is_spared(&self, target: IpNet) -> bool {
+        self.plan.policy.never_block.iter().any(|range| range.contains(&target))
     }
 
     /// Whether any traffic that is over a limit of a proposed row is an attack under the plan in force too.
     fn is_no_stricter(&self, row: &Row) -> bool {
+        self.all_limits(row, |new, old| new.tighter(old) == old)
+    }
+
+    /// Whether a proposed row counts what it does now, and each of its own limits compares so with the one in force.
+    fn all_limits(&self, row: &Row, compare: fn(Limit, Limit) -> bool) -> bool {
         let (new, old) = (&self.plan.policy, &self.in_force.policy);
         let Some(was) = self.in_force.customers.row_around(row.prefix).filter(|was| was.prefix == row.prefix)
         else {
             return false;
         };
-        let by_class = row.limits.by_class.iter().map(|new| {
-            let old = was.limits.by_class.iter().find(|old| old.classes == new.classes);
-            (new.limit, old.map_or(Limit::NONE, |old| old.limit))
-        });
+        let on = |row: &Row, classes| {
+            row.limits.by_class.iter().find(|it| it.classes == classes).map_or(Limit::NONE, |it| it.limit)
+        };
+        let by_class = row.limits.by_class.iter().chain(&was.limits.by_class);
+        let by_class = by_class.map(|it| (on(row, it.classes), on(was, it.classes)));
         let mut limits =
             Level::ALL.map(|level| (row.limits.at(level), was.limits.at(level))).into_iter().chain(by_class);
         (&new.trusted, &new.never_block) == (&old.trusted, &old.never_block)
-            && limits.all(|(new, old)| new.tighter(old) == old)
+            && limits.all(|(new, old)| compare(new, old))
     }
 
-    /// The same for its customer's total.
+    /// Whether neither a row's limits nor its customer's total are stricter.
     fn is_total_no_stricter(&self, row: &Row) -> bool {
         let was = self.in_force.customers.row_around(row.prefix).filter(|was| was.customer == row.customer);
         let totals = row.limits.total().zip(was.and_then(|was| was.limits.total()));

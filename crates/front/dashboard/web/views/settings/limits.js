@@ -5,6 +5,7 @@ import { h } from "../../dom.js";
 import { duration, limit, rate, target, whole } from "../../format.js";
 import { confirm } from "../../ui/actions.js";
 import { chip, cutShort, empty, panel, table } from "../../ui/parts.js";
+import { ends } from "../../ui/summary.js";
 import {
   Job,
   button,
@@ -242,11 +243,7 @@ function previewed({ past, now, from, slices, warnings: notes }) {
                   ? `${row.level} of ${row.target}`
                   : row.target,
           ],
-          [
-            "Peak",
-            (row) => [isPast && row.level === "customer" && !row.doubt && "≥ ", traffic(row.peak)],
-            "num",
-          ],
+          ["Peak", (row) => ends({ at_least: row.peak, at_most: row.peak_at_most }, traffic), "num"],
           ["Limit", (row) => limitOf(row.limit), "num"],
           isPast && [
             "When",

@@ -12,13 +12,12 @@ use floodwall_model::{
 use ipnet::IpNet;
 
 use super::super::{Peaks, Period, Reader};
-use super::{ANY_AMOUNT, Finding, MAY_BE_EXEMPT, MAY_BE_HIDDEN, MAY_BE_NEIGHBOURS, Trial};
+use super::total::{Part, Total};
+use super::{ANY_AMOUNT, Finding, MAY_BE_EXEMPT, MAY_BE_HIDDEN, MAY_BE_NARROWER, MAY_BE_NEIGHBOURS, Trial};
 use crate::Error;
 use crate::routes::attacks::story_of;
 use crate::routes::rule::{Rule, Source};
 
-const MAY_BE_NARROWER: &str = "it may be the traffic of narrower targets that are blocked";
-const MAY_BE_APART: &str = "its rows may have had their peaks in different seconds";
 const OF_ALL_PROTOCOLS: &str = "only the peak of all protocols together was saved";
 
 /// A row, a level, whether it is only an alert, and whether it is in doubt.
@@ -36,14 +35,30 @@ struct Hidden {
 
 type AllHidden = Vec<Arc<Hidden>>;
 
+/// What one slice shows of a row whose customer has a total.
+#[derive(Default)]
+struct Tally {
+    /// The row's saved peak, and the most that its rules kept out of that.
+    saved: Volume,
+    hidden: Volume,
+    /// The largest of its floods' peaks, and their sum.
+    largest: Volume,
+    recorded: Volume,
+    /// The sum of the peaks of the floods that would get no rule of their own.
+    unblocked: Volume,
+    /// Some target in it may be over a limit of its own.
+    has_narrower: bool,
+    picked_for: Option<Limit>,
+}
+
 /// Takes the records of attacks first, and then the saved peaks.
 pub(super) struct Replay {
     trial: Arc<Trial>,
     unwatched: Unwatched,
     /// That of the slice which is being read.
     total: Volume,
-    /// The peaks of that slice's rows that have totals, by customer.
-    rows: BTreeMap<String, Vec<(RowId, Peaks)>>,
+    /// By the start and the end of each slice that has yet to be judged.
+    tallies: BTreeMap<(Epoch, Epoch), BTreeMap<RowId, Tally>>,
     /// The row that stands for each customer's total.
     standing_for: BTreeMap<String, RowId>,
     /// Each with the starts of its slices.
@@ -54,12 +69,15 @@ pub(super) struct Replay {
 
 impl Replay {
     pub(super) fn new(trial: Arc<Trial>, unwatched: Unwatched) -> Self {
-        let (total, rows, standing_for, found, hidden) = Default::default();
-        Self { trial, unwatched, total, rows, standing_for, found, hidden }
+        let (total, tallies, standing_for, found, hidden) = Default::default();
+        Self { trial, unwatched, total, tallies, standing_for, found, hidden }
     }
 
     /// A doubt adds nothing to the same finding that is sure.
     pub(super) fn into_findings(mut self) -> Vec<Finding> {
+        for (start, end) in Vec::from_iter(self.tallies.keys().copied()) {
+            self.judge_totals(&(start..end), false);
+        }
         for ((id, at), (hidden, saved)) in std::mem::take(&mut self.hidden) {
             self.doubt_hidden(id, at, &hidden, saved);
         }
@@ -101,24 +119,21 @@ impl Replay {
         let slices = Vec::from_iter(period.slices().filter(|it| it.start < life.end && life.start < it.end));
         let mut is_settled = is_alert || hidden.most == Volume::ZERO;
         for slice in slices.iter().filter(|slice| slice.start <= last && first < slice.end) {
-            is_settled |= self.handle_flood(head.target, totals.peak, &details.vectors, slice.start);
-            total
-                .into_iter()
-                .for_each(|total| self.handle_crossed_total(head.target, totals.peak, total, slice.start));
+            is_settled |= self.handle_flood(head.target, hidden.peak, &details.vectors, slice);
+            self.tally(id, slice, |it| it.picked_for = it.picked_for.or(total));
+        }
+        for slice in slices.iter().filter(|_| !is_alert) {
+            self.tally(id, slice, |it| it.hidden += hidden.most);
         }
         for slice in slices.iter().filter(|_| !is_settled) {
             self.hidden.entry((id, slice.start)).or_default().0.push(hidden.clone());
         }
     }
 
-    /// A record has only its own target's part of a total. The whole was over the limit of that time, in one unit at least.
-    fn handle_crossed_total(&mut self, target: IpNet, part: Volume, crossed: Limit, at: Epoch) {
-        let is_no_higher =
-            |id: &RowId| self.customers().row(*id).limits.total().is_some_and(|it| it.tighter(crossed) == it);
-        if let Some(id) = self.customers().covering(target).filter(is_no_higher) {
-            let [packets, bits] =
-                [crossed.pps.checked_add(1), crossed.bps.checked_add(8)].map(Option::unwrap_or_default);
-            self.add_total(id, Volume { packets, bytes: bits / 8 }.larger(part), at, None);
+    fn tally(&mut self, id: RowId, slice: &Range<Epoch>, change: impl FnOnce(&mut Tally)) {
+        let row = self.trial.plan.customers.row(id);
+        if row.limits.total().is_some() && !self.trial.is_spared(row.prefix) {
+            change(self.tallies.entry((slice.start, slice.end)).or_default().entry(id).or_default());
         }
     }
 
@@ -126,12 +141,12 @@ impl Replay {
     fn handle_flood(
         &mut self,
         target: IpNet,
-        peak: Volume,
+        Bounds { least: peak, most }: Bounds,
         vectors: &BTreeMap<Class, Volume>,
-        at: Epoch,
+        slice: &Range<Epoch>,
     ) -> bool {
         let Some(id) = self.trial.plan.customers.covering(target) else { return true };
-        let row = self.trial.plan.customers.row(id);
+        let (row, at) = (self.trial.plan.customers.row(id), slice.start);
         let holds = |level: &Level| row.target(*level, target.addr()).contains(&target);
         // The vectors may have peaked in different seconds, so they are not added.
         let of = |classes: ClassSet| {
@@ -148,10 +163,16 @@ impl Replay {
             by_level.filter_map(|it| Finding::judge(row, it, row.target(it, target.addr()), peak, at));
         let over = by_level.chain(by_class).map(|finding| finding.under_policy(&self.trial.plan));
         // What goes to a never-block address counts towards no wider target.
-        let is_spared = self.trial.plan.policy.never_block.iter().any(|range| range.contains(&target));
+        let is_spared = self.trial.is_spared(target);
         let finding = over.min_by_key(|it| (it.alert.is_some() != is_spared, it.level));
         let is_settled = is_spared || finding.as_ref().is_some_and(|it| it.alert.is_none());
-        finding.into_iter().for_each(|finding| self.add(id, finding, None));
+        self.tally(id, slice, |it| {
+            (it.largest, it.recorded) = (it.largest.larger(peak), it.recorded + peak);
+            it.unblocked += if is_settled { Volume::ZERO } else { peak };
+            it.has_narrower |= is_spared || finding.as_ref().is_some_and(Finding::is_over_chosen_limit);
+        });
+        let peak_at_most = most.map(|most| most.larger(peak));
+        finding.into_iter().for_each(|finding| self.add(id, Finding { peak_at_most, ..finding }, None));
         is_settled
     }
 
@@ -182,14 +203,16 @@ impl Replay {
         if let Some(finding) = over.min_by_key(|it| (it.alert.is_some(), it.level)) {
             let inside = hidden.iter().filter(|it| it.target.prefix_len() >= finding.target.prefix_len());
             let peak = inside.map(|it| it.peak.least).fold(saved[finding.level as usize], Volume::larger);
-            self.add(id, Finding { peak, ..finding }, Some(MAY_BE_HIDDEN));
+            self.add(id, Finding { peak, peak_at_most: None, ..finding }, Some(MAY_BE_HIDDEN));
         }
     }
 
     fn add(&mut self, id: RowId, new: Finding, doubt: Option<&str>) {
         let (kind, peak, at) = ((id, new.level, new.alert.is_some(), doubt.is_some()), new.peak, new.first);
         let new = Finding { target: self.customers().row(id).prefix, doubt: doubt.map(String::from), ..new };
+        let most = new.peak_at_most;
         let (held, slices) = self.found.entry(kind).or_insert((new, BTreeSet::new()));
+        held.peak_at_most = held.peak_at_most.zip(most).map(|(held, new)| held.larger(new));
         (held.peak, held.first, held.last) = (held.peak.larger(peak), held.first.min(at), held.last.max(at));
         slices.insert(at);
     }
@@ -199,19 +222,63 @@ impl Replay {
         (in_force.version == 1 || in_force.from <= slice.start) && !self.unwatched.touches(slice)
     }
 
-    fn add_total(&mut self, id: RowId, peak: Volume, at: Epoch, doubt: Option<&str>) {
-        if let Some(finding) = Finding::judge_total(self.customers().row(id), peak, at) {
-            let id = *self.standing_for.entry(finding.customer.clone()).or_insert(id);
-            self.add(id, finding, doubt);
+    fn judge_totals(&mut self, slice: &Range<Epoch>, is_saved: bool) {
+        let (trial, mut by_customer) = (self.trial.clone(), BTreeMap::<_, Vec<_>>::new());
+        for (id, tally) in self.tallies.remove(&(slice.start, slice.end)).unwrap_or_default() {
+            let row = trial.plan.customers.row(id);
+            by_customer.entry(&row.customer).or_default().push((id, row, tally));
         }
+        for (customer, rows) in by_customer {
+            let tallies = || rows.iter().map(|(.., tally)| tally);
+            let least = tallies().map(|it| it.saved.larger(it.largest)).fold(Volume::ZERO, Volume::larger);
+            let most = tallies().map(|it| (it.saved + it.hidden).larger(it.recorded)).sum();
+            let keeps_its_part = |(id, row, tally): &(RowId, &Row, Tally)| {
+                !(tally.has_narrower || trial.with_exempt.contains(id)) || trial.is_no_stricter(row)
+            };
+            let total = Total {
+                parts: rows.iter().map(|(id, row, tally)| self.part(*id, row, tally, slice.start)).collect(),
+                is_one_second: false,
+                counts_no_less: rows.iter().all(keeps_its_part) && !trial.shrunk.contains(customer),
+                peak: Bounds { least, most: is_saved.then_some(most) },
+            };
+            // Detection found it under a total that was no higher, and no flood that it left out would count now.
+            let was_under = rows.iter().all(|(_, row, tally)| {
+                let had_no_attack = tally.recorded + tally.hidden == Volume::ZERO;
+                tally.picked_for.is_none()
+                    && trial.is_total_no_stricter(row)
+                    && (had_no_attack || trial.all_limits(row, |new, old| new == old))
+            });
+            let is_hiding = rows.iter().any(|(id, ..)| self.hidden.contains_key(&(*id, slice.start)));
+            let is_settled = was_under && !is_hiding && self.was_watched(slice);
+            if let Some(mut finding) = total.judge(slice.start).filter(|it| !is_settled || it.doubt.is_none())
+            {
+                let id = *self.standing_for.entry(customer.clone()).or_insert(rows[0].0);
+                let doubt = finding.doubt.take();
+                self.add(id, finding, doubt.as_deref());
+            }
+        }
+    }
+
+    fn part<'a>(&self, id: RowId, row: &'a Row, tally: &Tally, at: Epoch) -> Part<'a> {
+        let hiding = self.hidden.get(&(id, at)).into_iter().flat_map(|(rules, _)| rules);
+        let hidden: Volume = hiding.map(|it| it.most).sum();
+        let (least, doubt) = if tally.has_narrower {
+            (Volume::ZERO, Some(MAY_BE_NARROWER))
+        } else if self.trial.with_exempt.contains(&id) {
+            (tally.largest, Some(MAY_BE_EXEMPT))
+        } else {
+            (tally.saved.larger(tally.largest), (hidden != Volume::ZERO).then_some(MAY_BE_HIDDEN))
+        };
+        let most = (tally.saved + hidden).larger(tally.unblocked);
+        Part { row, least, most, doubt, picked_for: tally.picked_for }
     }
 
     /// Adds what saved peaks show. If that is in doubt, the attacks' records settle it wherever it would have had one.
     fn add_saved(&mut self, id: RowId, slice: &Range<Epoch>, mut new: Finding, doubt: Option<&'static str>) {
+        self.tally(id, slice, |it| it.has_narrower |= new.is_over_chosen_limit());
         let (trial, row) = (&self.trial, self.trial.plan.customers.row(id));
         new.target = row.prefix;
-        let is_spared = trial.plan.policy.never_block.iter().any(|net| net.contains(&row.prefix));
-        if is_spared || new.level == Level::Prefix {
+        if trial.is_spared(row.prefix) || new.level == Level::Prefix {
             new = new.under_policy(&trial.plan);
         }
         let doubt = doubt.or(trial.with_exempt.contains(&id).then_some(MAY_BE_EXEMPT));
@@ -240,10 +307,8 @@ impl Reader for Replay {
 
     fn handle_peaks(&mut self, id: RowId, slice: &Range<Epoch>, peaks: Peaks) {
         self.hidden.entry((id, slice.start)).and_modify(|(_, saved)| *saved = peaks);
+        self.tally(id, slice, |it| it.saved = peaks[2]);
         let row = self.trial.plan.customers.row(id);
-        if row.limits.total().is_some() {
-            self.rows.entry(row.customer.clone()).or_default().push((id, peaks));
-        }
         let mut over = Vec::from_iter(over_limits(row, peaks, slice.start));
         over.sort_by_key(|finding| finding.alert.is_some());
         over.dedup_by_key(|finding| finding.target);
@@ -255,32 +320,7 @@ impl Reader for Replay {
     }
 
     fn end_slice(&mut self, slice: &Range<Epoch>) {
-        let trial = self.trial.clone();
-        for rows in std::mem::take(&mut self.rows).into_values() {
-            let (row, peaks) = (|id: &RowId| trial.plan.customers.row(*id), rows.iter().map(|(_, it)| it[2]));
-            let is_blocked =
-                |(id, peaks): &(RowId, Peaks)| over_limits(row(id), *peaks, 0).any(|it| it.alert.is_none());
-            let is_plain = |it: &&(RowId, Peaks)| !is_blocked(it) && !trial.with_exempt.contains(&it.0);
-            let least = rows.iter().filter(is_plain).map(|(_, it)| it[2]).fold(Volume::ZERO, Volume::larger);
-            self.add_total(rows[0].0, least, slice.start, None);
-            let hiding = rows.iter().filter_map(|(id, _)| self.hidden.get(&(*id, slice.start)));
-            let hidden: Volume = hiding.flat_map(|(rules, _)| rules).map(|it| it.most).sum();
-            let most = hidden + peaks.clone().sum();
-            if hidden != Volume::ZERO
-                && let Some(finding) = Finding::judge_total(row(&rows[0].0), most, slice.start)
-            {
-                let id = *self.standing_for.entry(finding.customer.clone()).or_insert(rows[0].0);
-                self.add(id, Finding { peak: least, ..finding }, Some(MAY_BE_HIDDEN));
-            }
-            if !(self.was_watched(slice) && rows.iter().all(|(id, _)| trial.is_total_no_stricter(row(id)))) {
-                let doubt = match rows.iter().find(|it| !is_plain(it)) {
-                    Some(it) if is_blocked(it) => MAY_BE_NARROWER,
-                    Some(_) => MAY_BE_EXEMPT,
-                    None => MAY_BE_APART,
-                };
-                self.add_total(rows[0].0, peaks.sum(), slice.start, Some(doubt));
-            }
-        }
+        self.judge_totals(slice, true);
     }
 
     fn handle_subjects(&mut self, id: RowId, slice: &Range<Epoch>, peaks: Result<&BySubject, Volume>) {
@@ -317,6 +357,13 @@ mod tests {
         Replay::new(Trial::new(plan, in_force.into()).into(), Unwatched::default())
     }
 
+    /// A host's flood, and the total for which it was picked.
+    fn flood(replay: &mut Replay, pps: u64, total: Option<Limit>) {
+        let (host, peak) = ("10.0.1.7/32".parse().unwrap(), Bounds::exactly(packets(pps)));
+        replay.handle_flood(host, peak, &[(Class::Udp, peak.least)].into(), &(0..60));
+        replay.tally(0, &(0..60), |it| it.picked_for = total);
+    }
+
     /// The level of each block, and whether it is sure.
     fn blocks(replay: Replay) -> Vec<(Level, bool)> {
         let blocks = replay.into_findings().into_iter().filter(|it| it.alert.is_none());
@@ -347,7 +394,7 @@ mod tests {
             ("1M,150k,", &[(Level::Subnet, true)]),
         ] {
             let mut replay = replay(limits, "50k,9M,", &Policy::default());
-            replay.handle_flood("10.0.1.7/32".parse().unwrap(), packets(200_000), &BTreeMap::new(), 0);
+            flood(&mut replay, 200_000, None);
             replay.handle_peaks(0, &(0..60), [packets(70_000); 3]);
             assert_eq!(blocks(replay), expected);
         }
@@ -387,6 +434,33 @@ mod tests {
             (0..2).for_each(|row| replay.handle_peaks(row, &(0..60), [packets(peak); 3]));
             replay.end_slice(&(0..60));
             assert_eq!(blocks(replay), expected);
+        }
+    }
+
+    #[test]
+    fn a_total_that_was_crossed_is_tried_in_the_unit_that_was_over_and_a_raised_one_is_left_open() {
+        for (total, expected) in [("400k", Some(true)), ("450k", Some(false)), ("600k", None)] {
+            let [proposed, in_force] = [total, "400k"].map(|it| format!("1M,9M,,{it}\nacme,10.1.0.0/22"));
+            let mut replay = replay(&proposed, &in_force, &Policy::default());
+            flood(&mut replay, 262_500, Some(Limit { pps: 400_000, bps: 100_000_000_000 }));
+            (0..2).for_each(|row| replay.handle_peaks(row, &(0..60), [packets(262_500); 3]));
+            replay.end_slice(&(0..60));
+            let found = replay.into_findings().into_iter().find(|it| it.level == Level::Customer);
+            let found = found.map(|it| (it.doubt.is_none(), it.peak, it.peak_at_most));
+            assert_eq!(found, expected.map(|is_sure| (is_sure, packets(400_001), Some(packets(525_000)))));
+        }
+    }
+
+    #[test]
+    fn a_recorded_flood_counts_towards_a_total_unless_a_limit_of_its_own_takes_it() {
+        for (limits, level) in [("1M,9M,,400k", Level::Customer), ("1M,9M,200k,400k", Level::Host)] {
+            let mut replay = replay(limits, "200k,9M,", &Policy::default());
+            flood(&mut replay, 600_000, None);
+            replay.handle_peaks(0, &(0..60), [packets(236_000); 3]);
+            replay.end_slice(&(0..60));
+            let found =
+                Vec::from_iter(replay.into_findings().into_iter().map(|it| (it.level, it.peak, it.doubt)));
+            assert_eq!(found, [(level, packets(600_000), None)]);
         }
     }
 

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodwall_account::cells::around;
-use floodwall_model::{ClassSet, Count, Epoch, Level, Plan, Volume, subnet_of};
+use floodwall_model::{Bounds, ClassSet, Count, Epoch, Level, Plan, Volume, subnet_of};
 use floodwall_sketch::{By, Question, Scope};
 use floodwall_wire::query::Status;
 use ipnet::IpNet;
 
-use super::{ANY_AMOUNT, Finding, MAY_BE_EXEMPT, MAY_BE_HIDDEN, MAY_BE_NEIGHBOURS, Trial};
+use super::total::{Part, Total};
+use super::{ANY_AMOUNT, Finding, MAY_BE_EXEMPT, MAY_BE_HIDDEN, MAY_BE_NARROWER, MAY_BE_NEIGHBOURS, Trial};
 use crate::offload::offload;
 use crate::routes::network;
 use crate::traffic::{self, Breakdown, Report};
@@ -102,19 +103,10 @@ impl Second {
     /// What is over a limit if the rules that are not surely still needed hide as much as they can.
     fn doubts(mut self, rules: &Attacks, found: &[Finding]) -> Vec<Finding> {
         let (trial, epoch) = (self.trial.clone(), self.epoch);
-        let blocks = found.iter().filter(|it| it.alert.is_none()).map(|it| (it.target, ()));
-        let (blocks, named) =
-            (BTreeMap::from_iter(blocks), BTreeSet::from_iter(found.iter().map(|it| it.target)));
-        let open = BTreeMap::from_iter(rules.iter().filter_map(|(target, second)| {
-            let is_blocked = blocks.contains_key(target) || around(&blocks, *target).next().is_some();
-            (!is_blocked && second.hidden(ClassSet::ALL) != Some(Volume::ZERO)).then_some((*target, second))
-        }));
-        let hidden =
-            |second: &floodwall_account::Second, classes| second.hidden(classes).unwrap_or(ANY_AMOUNT);
-        let more = |second| hidden(second, ClassSet::ALL).less(surely_hidden(second));
-        self.add_hidden(open.iter().map(|(target, second)| (*target, more(second))));
+        let (open, named) = (hiding(rules, found), BTreeSet::from_iter(found.iter().map(|it| it.target)));
+        self.add_hidden(open.iter().map(|(target, second)| (*target, perhaps_hidden(second))));
         let by_class = open.iter().filter_map(|(target, second)| {
-            let of = |classes| second.seen(classes).least + hidden(second, classes);
+            let of = |classes| second.seen(classes).least + second.hidden(classes).unwrap_or(ANY_AMOUNT);
             let finding =
                 Finding::judge_classes(trial.plan.customers.row_around(*target)?, *target, of, epoch)?;
             Some(Finding { peak: of(ClassSet::ALL), ..finding }.under_policy(&trial.plan))
@@ -122,7 +114,8 @@ impl Second {
         let over = Level::ALL.into_iter().fold(by_class.collect(), |over, level| self.judge(level, over));
         let doubts = over.into_iter().filter(|it| !named.contains(&it.target)).filter_map(|finding| {
             let least = within(&open, finding.target).map(|(_, second)| second.offered(ClassSet::ALL).least);
-            Some(Finding { peak: least.reduce(|a, b| a + b)?, doubt: Some(MAY_BE_HIDDEN.into()), ..finding })
+            let (peak, doubt) = (least.reduce(|a, b| a + b)?, Some(MAY_BE_HIDDEN.into()));
+            Some(Finding { peak, peak_at_most: None, doubt, ..finding })
         });
         doubts.collect()
     }
@@ -154,34 +147,64 @@ impl Second {
     }
 
     /// Judges each customer's total, less the traffic of what has been `found` to be blocked.
-    fn judge_totals(&self, found: &[Finding]) -> Vec<Finding> {
-        let (customers, mut sums) = (&self.trial.plan.customers, BTreeMap::new());
-        for (id, volume) in
-            self.volumes(Level::Prefix).filter_map(|(it, volume)| Some((customers.covering(it)?, volume)))
-        {
-            if customers.row(id).limits.total().is_some() {
-                let (_, sum, may_be_exempt) =
-                    sums.entry(&customers.row(id).customer).or_insert((id, Volume::ZERO, false));
-                let is_spared = self
-                    .trial
-                    .plan
-                    .policy
-                    .never_block
-                    .iter()
-                    .any(|it| it.contains(&customers.row(id).prefix));
-                *sum += if is_spared { Volume::ZERO } else { volume };
-                *may_be_exempt |= self.trial.with_exempt.contains(&id);
+    fn judge_totals(&self, rules: &Attacks, found: &[Finding]) -> Vec<Finding> {
+        let (customers, mut parts) = (&self.trial.plan.customers, BTreeMap::new());
+        let counted = self.volumes(Level::Prefix).map(|(prefix, volume)| (prefix, volume, volume));
+        let hidden =
+            hiding(rules, found).into_iter().map(|(target, it)| (target, Volume::ZERO, perhaps_hidden(it)));
+        for (target, least, most) in counted.chain(hidden).filter(|(it, ..)| !self.trial.is_spared(*it)) {
+            let Some(id) =
+                customers.covering(target).filter(|id| customers.row(*id).limits.total().is_some())
+            else {
+                continue;
+            };
+            let (row, doubt) =
+                (customers.row(id), self.trial.with_exempt.contains(&id).then_some(MAY_BE_EXEMPT));
+            let sure = doubt.map_or(least, |_| Volume::ZERO);
+            let part = parts.entry(id).or_insert(Part {
+                row,
+                least: sure,
+                most: Volume::ZERO,
+                doubt,
+                picked_for: None,
+            });
+            (part.most, part.doubt) =
+                (part.most + most, part.doubt.or((least != most).then_some(MAY_BE_HIDDEN)));
+        }
+        for narrower in found.iter().filter(|it| it.is_over_chosen_limit()) {
+            let Some(part) = customers.covering(narrower.target).and_then(|id| parts.get_mut(&id)) else {
+                continue;
+            };
+            part.least = part.least.less(narrower.peak);
+            if narrower.alert.is_none() {
+                part.most = part.most.less(narrower.peak);
+            } else {
+                part.doubt = part.doubt.or(Some(MAY_BE_NARROWER));
             }
         }
-        for blocked in found.iter().filter(|it| it.alert.is_none()) {
-            sums.entry(&blocked.customer).and_modify(|(_, sum, _)| *sum = sum.less(blocked.peak));
-        }
-        let judged = sums.into_values().filter_map(|(id, sum, may_be_exempt)| {
-            let finding = Finding::judge_total(customers.row(id), sum, self.epoch)?;
-            Some(Finding { doubt: may_be_exempt.then(|| MAY_BE_EXEMPT.into()), ..finding })
+        let mut by_customer = BTreeMap::<_, Vec<Part>>::new();
+        parts.into_values().for_each(|part| by_customer.entry(&part.row.customer).or_default().push(part));
+        let judged = by_customer.into_values().filter_map(|parts| {
+            let (least, most) = (parts.iter().map(|it| it.least).sum(), parts.iter().map(|it| it.most).sum());
+            let peak = Bounds { least, most: Some(most) };
+            Total { parts, is_one_second: true, counts_no_less: true, peak }.judge(self.epoch)
         });
         judged.collect()
     }
+}
+
+/// The rules that may keep traffic out of the export, and that nothing `found` would surely keep in force.
+fn hiding<'a>(rules: &'a Attacks, found: &[Finding]) -> BTreeMap<IpNet, &'a floodwall_account::Second> {
+    let blocks = BTreeMap::from_iter(found.iter().filter(|it| it.alert.is_none()).map(|it| (it.target, ())));
+    BTreeMap::from_iter(rules.iter().filter_map(|(target, second)| {
+        let is_blocked = blocks.contains_key(target) || around(&blocks, *target).next().is_some();
+        (!is_blocked && second.hidden(ClassSet::ALL) != Some(Volume::ZERO)).then_some((*target, second))
+    }))
+}
+
+/// What a rule may hide beyond what it surely does.
+fn perhaps_hidden(second: &floodwall_account::Second) -> Volume {
+    second.hidden(ClassSet::ALL).map_or(ANY_AMOUNT, |most| most.less(surely_hidden(second)))
 }
 
 fn surely_hidden(second: &floodwall_account::Second) -> Volume {
@@ -245,9 +268,7 @@ pub(super) async fn judge(
         }));
         found.extend(over_limits_by_protocol(api, plan, epoch, hosts.into_iter().collect()).await?);
     }
-    let (targets, shared) = (found.iter().map(|finding| finding.target).collect(), second.clone());
-    let (totals, mut found) = offload(move || (shared.judge_totals(&found), found)).await;
-    let whole = second.clone();
+    let (targets, whole) = (found.iter().map(|finding| finding.target).collect(), second.clone());
     let busy =
         offload(move || busy_subnets(&second.trial.plan, &second.counts[Level::Subnet as usize], &targets))
             .await;
@@ -275,6 +296,7 @@ pub(super) async fn judge(
     let mut rules = attacks;
     api.controller.peek(|ledger| rules.retain(|target, _| ledger.rule(*target).is_some()));
     let add_doubts = move || {
+        let totals = whole.judge_totals(&rules, &found);
         found.extend(Arc::unwrap_or_clone(whole).doubts(&rules, &found));
         found.extend(totals);
         found
