@@ -32,6 +32,7 @@ type Usage = {
   mean: Volume;
   peak: Volume;
   percentile_95: Volume;
+  exact: boolean;
 };
 type SavedMinutes = { points: Point[]; network: string | null; note: string | null; summary: Usage | null };
 type WindowReport = {
@@ -66,7 +67,13 @@ type Review = {
   existing: Rule | null;
   revision: number;
   suppressed_until: number | null;
-  hits: { now: number | null; flood: number | null; usual: number | null; doubt: string | null } | null;
+  hits: {
+    now: number | null;
+    flood: number | null;
+    usual: number | null;
+    margin: number | null;
+    doubt: string | null;
+  } | null;
 };
 type Explanation = { blocked: boolean; verdict: string; notes: string[] };
 

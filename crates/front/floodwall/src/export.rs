@@ -95,7 +95,14 @@ pub(crate) fn run(args: Args) -> Result<()> {
     }
 
     let (mut out, mut header_due, mut saved) = (BufWriter::new(stdout().lock()), true, 0);
+    let (mut blind, mut uncounted) = (0, 0);
     let mut write = |epoch, status: String, seconds, rows: &[Row]| -> Result<()> {
+        let is_partial = status != "complete";
+        // With no line, it would read as an idle minute does.
+        if is_partial && rows.is_empty() {
+            blind += seconds / 60;
+            return Ok(());
+        }
         saved += seconds / 60;
         let rows = &rows[..if args.limit == 0 { rows.len() } else { rows.len().min(args.limit) }];
         let period = (epoch, status, (step > 60).then_some(seconds));
@@ -134,18 +141,23 @@ pub(crate) fn run(args: Args) -> Result<()> {
                 Err(error) if matches!(error.downcast_ref(), Some(Exit::NotFound(_))) => continue,
                 report => report.with_context(|| format!("stopped at {}", moment(Time::start_of(epoch))))?,
             };
-            if report.saved == Some(true) {
+            if report.uncounted.is_some() {
+                uncounted += 1;
+            } else if report.saved == Some(true) {
                 write(epoch, units::name(report.present_status()), 60, &report.rows)?;
             }
         }
     }
     out.flush()?;
     // Minutes that are saved, and are gaps for this customer, come with a note.
-    ensure!(saved > 0 || has_note, none_saved());
-    eprintln!(
-        "Exported {saved} of {minutes} minutes{}.",
-        if saved < minutes { "; the others are not saved" } else { "" }
-    );
+    ensure!(saved + blind + uncounted > 0 || has_note, none_saved());
+    let left_out = [
+        (blind > 0).then(|| format!("; {blind} partial with nothing counted")),
+        (uncounted > 0)
+            .then(|| format!("; {uncounted} in which it is not known to have been in the customer file")),
+        (saved + blind + uncounted < minutes).then(|| "; the others are not saved".into()),
+    ];
+    eprintln!("Exported {saved} of {minutes} minutes{}.", String::from_iter(left_out.into_iter().flatten()));
     if is_indexed {
         let to = args.to.min(first + PIECE_SECONDS);
         let SavedMinutes { summary, note, .. } = series(first, to, PIECE_SECONDS)?;
@@ -166,18 +178,21 @@ fn pieces(epochs: Range<Epoch>, step: i64) -> impl Iterator<Item = Range<Epoch>>
 
 fn in_words(usage: &Usage) -> String {
     let Usage { minutes, saved_minutes, partial_minutes, .. } = *usage;
-    let rate = |volume| units::bounded(Some(volume), partial_minutes == 0, units::traffic);
+    let mark = |has_all| match (has_all, usage.exact) {
+        (true, true) => "",
+        (true, false) => "≤ ",
+        (false, true) => "≥ ",
+        (false, false) => "≈ ",
+    };
+    let rate = |volume| format!("{}{}", mark(partial_minutes == 0), units::traffic(volume));
     format!(
-        "95th percentile  {}\nMean             {}\nBusiest minute   {}\nVolume           {}\n\
+        "95th percentile  {}\nMean             {}\nBusiest minute   {}\nVolume           {}{}\n\
          {saved_minutes} of {minutes} minutes are saved, and {partial_minutes} of those are partial.",
         rate(usage.percentile_95),
         rate(usage.mean),
         rate(usage.peak),
-        units::bounded(
-            Some(usage.total.volume()),
-            partial_minutes == 0 && saved_minutes == minutes,
-            units::amount
-        ),
+        mark(partial_minutes == 0 && saved_minutes == minutes),
+        units::amount(usage.total.volume()),
     )
 }
 

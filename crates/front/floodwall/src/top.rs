@@ -124,6 +124,12 @@ fn show_all(reports: &[Report], args: &Args) -> Result<()> {
 
 /// An open second is still filling, so only a complete one's figures are more than lower bounds.
 fn show(report: &Report, &Args { filters: Filters { ref by, .. }, limit, at, .. }: &Args) -> Result<()> {
+    if let Some(why) = &report.uncounted {
+        return output::line(format!(
+            "Not counted at {}. {why}",
+            units::moment(Time::start_of(report.epoch))
+        ));
+    }
     let is_complete = units::name(report.status) == "complete";
     output::line(format!(
         "{}  {}{}  {:.1} s old{}  total {}",

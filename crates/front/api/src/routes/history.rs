@@ -93,6 +93,8 @@ pub struct Usage {
     pub minutes: usize,
     pub saved_minutes: usize,
     pub partial_minutes: usize,
+    /// False if the figures may include the traffic of neighbouring addresses.
+    pub exact: bool,
     /// The start of the newest saved minute.
     pub last_minute: i64,
     #[schema(value_type = schema::Count)]
@@ -258,6 +260,7 @@ fn usage(minutes: &Minutes, epochs: Range<Epoch>) -> Option<Usage> {
             packets: percentile(|one| one.packets)?,
             bytes: percentile(|one| one.bytes)?,
         },
+        exact: minutes.values().all(|(_, precision, _)| *precision == Precision::Exact),
         last_minute: counts.last()?.0,
         minutes: minutes_in(&epochs),
         saved_minutes: minutes.len(),
@@ -285,6 +288,9 @@ mod tests {
         let (minutes, note) = without_gaps([0, 60, 120].into_iter().zip(saved).collect(), &[], &subject);
         let is_exact = |start| interval(&minutes, start..start + 60).rows.map(|rows| rows[0].exact);
         assert_eq!([0, 60, 120].map(is_exact), [Some(true), Some(false), None]);
+        assert!(
+            !usage(&minutes, 0..180).unwrap().exact && usage(&self::saved([(0, 9)]), 0..60).unwrap().exact
+        );
         assert_eq!((note.as_deref(), usage(&minutes, 0..180).unwrap().saved_minutes), (Some(MIXED_NOTE), 2));
     }
 

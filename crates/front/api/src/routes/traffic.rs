@@ -5,13 +5,14 @@ use std::ops::Range;
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
-use floodwall_model::{Epoch, Protocol, Volume};
+use floodwall_model::{Count, Epoch, Protocol, Volume};
 use floodwall_sketch::{By, Question, Scope};
-use floodwall_wire::query::MAX_MINUTES;
+use floodwall_wire::query::{MAX_MINUTES, Subject};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::plans::owned;
 use super::{json, most, network, scope};
 use crate::traffic::{Breakdown, Period, Report, Series};
 use crate::{Api, Error, schema};
@@ -59,11 +60,17 @@ pub(super) async fn window(
     Query(filters): Query<Filters>,
 ) -> Result<Json<Report>, Error> {
     let breakdown = filters.breakdown()?;
+    let scope = breakdown.scope.clone();
     let view = match named_window(&api, &epoch)? {
         Some(epoch) => api.traffic.ask(Period::Window(epoch), &Question::rows(breakdown)).await?,
         None => api.traffic.latest_rows(breakdown).await?,
     };
-    Ok(Json(Report::of_rows(view, api.traffic.now())))
+    Ok(Json(with_uncounted(&api, &scope, Report::of_rows(view, api.traffic.now()))))
+}
+
+fn with_uncounted(api: &Api, scope: &Scope, window: Report) -> Report {
+    let why = (window.covered == Some(Count::ZERO)).then(|| api.traffic.uncounted(scope, window.epoch));
+    Report { uncounted: why.flatten().map(String::from), ..window }
 }
 
 /// One minute's traffic, the most packets first.
@@ -77,8 +84,21 @@ pub(super) async fn minute(
     if epoch % 60 != 0 {
         return Err(Error::Invalid(format!("a minute starts at a multiple of 60, which {epoch} is not")));
     }
-    let view = api.traffic.ask(Period::Minute(epoch), &Question::rows(filters.breakdown()?)).await?;
-    Ok(Json(Report::of_rows(view, api.traffic.now())))
+    let breakdown = filters.breakdown()?;
+    let subjects = match breakdown.scope.clone() {
+        Scope::All => vec![],
+        Scope::Customer(name) => vec![Subject::Customer(name)],
+        Scope::Network(network) => vec![Subject::Network(network)],
+        Scope::Part(name, network) => vec![Subject::Customer(name), Subject::Network(network)],
+    };
+    let view = api.traffic.ask(Period::Minute(epoch), &Question::rows(breakdown)).await?;
+    let mut report = Report::of_rows(view, api.traffic.now());
+    for subject in subjects {
+        if report.covered == Some(Count::ZERO) && owned::is_uncounted(&api, subject, epoch).await? {
+            report.uncounted = Some("It is not known to have been in the customer file then.".into());
+        }
+    }
+    Ok(Json(report))
 }
 
 /// `None` for the latest.
@@ -134,7 +154,10 @@ pub(super) async fn counts(
         None => api.traffic.latest(&question).await?,
     };
     let report = Report::of_counts(view, &targets, api.traffic.now())?;
-    Ok(Json(Report { covered: question.breakdown.and(report.covered), ..report }))
+    Ok(Json(match &question.breakdown {
+        Some(breakdown) => with_uncounted(&api, &breakdown.scope, report),
+        None => Report { covered: None, ..report },
+    }))
 }
 
 #[derive(Deserialize, IntoParams)]

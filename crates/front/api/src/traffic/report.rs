@@ -74,6 +74,9 @@ pub struct Report {
     #[schema(value_type = Option<crate::schema::Count>)]
     pub covered: Option<Count>,
     pub rows: Vec<Row>,
+    /// Why the customer or the network was not counted then. Its traffic is unknown, though `covered` is zero.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uncounted: Option<String>,
 }
 
 impl Report {
@@ -99,6 +102,7 @@ impl Report {
             total: view.answer.total,
             covered: Some(view.answer.covered.upper),
             rows: view.answer.rows.into_iter().map(Row::from).collect(),
+            uncounted: None,
         }
     }
 

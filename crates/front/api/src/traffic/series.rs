@@ -66,11 +66,11 @@ impl Point {
 }
 
 impl Traffic {
-    /// A second in which no row had the scope is a gap, since its traffic was not counted.
-    pub(crate) fn point(&self, scope: &Scope, epoch: Epoch, view: Option<View>) -> Point {
+    /// Why a scope's traffic was not counted in a second, if no row had it.
+    pub(crate) fn uncounted(&self, scope: &Scope, epoch: Epoch) -> Option<&'static str> {
         let plans = self.reader.replicas.aggregators.0.plans_or_files();
         let customers = &plans.at(epoch).customers;
-        let uncounted = || match scope {
+        match scope {
             Scope::All => None,
             Scope::Customer(name) => (!customers.has_customer(name)).then_some("There is no such customer."),
             Scope::Part(name, network) => {
@@ -79,7 +79,12 @@ impl Traffic {
             }
             Scope::Network(network) => (!customers.overlaps(*network))
                 .then_some("It is no customer's, so its traffic is not counted."),
-        };
+        }
+    }
+
+    /// A second that was not counted is a gap.
+    pub(crate) fn point(&self, scope: &Scope, epoch: Epoch, view: Option<View>) -> Point {
+        let uncounted = || self.uncounted(scope, epoch);
         match view {
             None => Point::gap(epoch, None),
             Some(view) if view.answer.covered.upper == Count::ZERO && uncounted().is_some() => {

@@ -233,10 +233,14 @@ function surgeMark({ epoch }) {
 
 /** @param {Usage | null | undefined} usage */
 function usageFigures(usage) {
-  const isLow = !!usage?.partial_minutes;
+  const [isLow, isHigh] = [!!usage?.partial_minutes, !usage?.exact];
   /** @param {string} label @param {Volume | undefined} volume */
   const both = (label, volume) =>
-    figure(label, bounded(rate(volume, "bytes"), isLow), volume && bounded(rate(volume, "packets"), isLow));
+    figure(
+      label,
+      bounded(rate(volume, "bytes"), isLow, isHigh),
+      volume && bounded(rate(volume, "packets"), isLow, isHigh),
+    );
   const saved = usage && `${whole(usage.saved_minutes)} of ${whole(usage.minutes)} minutes saved`;
   return [
     both("95th percentile", usage?.percentile_95),
@@ -244,7 +248,7 @@ function usageFigures(usage) {
     both("Busiest minute", usage?.peak),
     figure(
       "Volume",
-      bounded(si(usage?.total.bytes, "B"), isLow || usage?.saved_minutes !== usage?.minutes),
+      bounded(si(usage?.total.bytes, "B"), isLow || usage?.saved_minutes !== usage?.minutes, isHigh),
       saved,
     ),
   ];

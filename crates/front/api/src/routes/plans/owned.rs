@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use floodwall_model::{Count, Epoch, Plan};
 use floodwall_query::SavedMinute;
-use floodwall_wire::query::Subject;
+use floodwall_wire::query::{Precision, Status, Subject};
 use ipnet::IpNet;
 
 use super::texts::Texts;
@@ -42,6 +42,17 @@ pub(in crate::routes) async fn uncounted(
             || !minutes[*minute].rows.is_subset(&rows_with)
     }));
     Ok(found)
+}
+
+/// The same for one minute that holds none.
+pub(in crate::routes) async fn is_uncounted(
+    api: &Api,
+    subject: Subject,
+    epoch: Epoch,
+) -> Result<bool, Error> {
+    let (status, precision) = (Status::Complete, Precision::Exact);
+    let idle = SavedMinute { status, precision, by_protocol: [Count::ZERO; 6], rows: Default::default() };
+    Ok(!uncounted(api, subject, &[(epoch, idle)].into()).await?.is_empty())
 }
 
 /// The same for minutes from before the changes of rows were noted, as under an earlier version.
