@@ -90,7 +90,12 @@ fn read(entry: &LookupResult<'_, Vec<u8>>) -> Home {
         let text = field::<&str>(entry, keys).filter(|text| !text.is_empty())?;
         Some(String::from_iter(text.chars().filter(|it| !it.is_control()).take(LONGEST_NAME)))
     };
-    let number = field::<u32>(entry, &["autonomous_system_number"]).map(|number| format!("AS{number}"));
+    let key = &["autonomous_system_number"];
+    let number = (field::<u32>(entry, key).or_else(|| field::<u16>(entry, key).map(u32::from)))
+        .or_else(|| field::<u64>(entry, key)?.try_into().ok())
+        .or_else(|| field::<i32>(entry, key)?.try_into().ok())
+        .or_else(|| text(key)?.trim_start_matches("AS").parse().ok())
+        .map(|number| format!("AS{number}"));
     let name = || text(&["autonomous_system_organization"]).or_else(|| text(&["as_name"]));
     Home {
         system: number.or_else(|| text(&["asn"])).map(|number| (number, name())),

@@ -21,8 +21,6 @@ const STANDS_OUT: [(u32, f64); 2] = [(4, 0.02), (1, 0.2)];
 const NETWORK_LENGTHS: [[u8; 2]; 3] = [[24, 48], [16, 32], [8, 16]];
 /// The widths of the bands of packet lengths, from the finest.
 const BANDS: [u16; 2] = [1, 256];
-/// A fine list is preferred if it names at least this part of what the coarsest does.
-const FINE_ENOUGH: f64 = 0.25;
 
 struct Sample {
     headers: Headers,
@@ -86,25 +84,25 @@ fn facets(all: &[Sample], routers: &routers::Settings) -> BTreeMap<Facet, Parts>
         (format!("{address}#{index}"), label)
     };
     let networks = NETWORK_LENGTHS.map(|lengths| {
-        let network = |src: IpAddr| IpNet::new_assert(src, lengths[usize::from(src.is_ipv6())]).trunc();
-        divide(all, any, |it| it.headers.src.map(network), unlabelled)
+        move |it: &Sample| {
+            let src = it.headers.src?;
+            Some(IpNet::new_assert(src, lengths[usize::from(src.is_ipv6())]).trunc())
+        }
     });
-    let lengths = BANDS.map(|width| {
-        let band = |first: u16| match width {
-            1 => unlabelled(first),
-            _ => unlabelled(format!("{first}-{}", first + (width - 1))),
-        };
-        divide(all, any, |it| Some(it.headers.length? / width * width), band)
-    });
+    let bands = BANDS.map(|width| move |it: &Sample| Some((it.headers.length? / width * width, width)));
+    let band = |(first, width): (u16, u16)| match width {
+        1 => unlabelled(first),
+        _ => unlabelled(format!("{first}-{}", first + (width - 1))),
+    };
     BTreeMap::from([
         (Facet::Exporters, divide(all, any, |it| it.exporter, router)),
         (Facet::Interfaces, divide(all, any, |it| it.exporter.zip(it.headers.interface), interface)),
         (Facet::SourceAsns, divide(all, any, |it| it.home.system.as_ref(), Clone::clone)),
         (Facet::SourceCountries, divide(all, any, |it| it.home.country.as_ref(), unlabelled)),
-        (Facet::SourceNetworks, finest(networks)),
+        (Facet::SourceNetworks, finest(all, &networks, unlabelled)),
         (Facet::SourcePorts, divide(all, has_ports, |it| it.headers.src_port, unlabelled)),
         (Facet::DestinationPorts, divide(all, has_ports, |it| it.headers.dst_port, unlabelled)),
-        (Facet::Lengths, finest(lengths)),
+        (Facet::Lengths, finest(all, &bands, band)),
         (Facet::TcpFlags, divide(all, has_flags, |it| it.headers.flag_names(), flags)),
     ])
 }
@@ -149,10 +147,25 @@ fn divide<'a, K: Ord>(
     Parts { heaviest: heaviest.collect(), others, unknown }
 }
 
-fn finest<const N: usize>(lists: [Parts; N]) -> Parts {
-    let named = |parts: &Parts| parts.heaviest.iter().map(|it| it.volume.packets as f64).sum::<f64>();
-    let enough = FINE_ENOUGH * named(&lists[N - 1]);
-    lists.into_iter().find(|parts| named(parts) >= enough).unwrap_or_default()
+/// The finest list that names more than any one coarser part has among its others.
+fn finest<K: Ord>(
+    all: &[Sample],
+    values: &[impl Fn(&Sample) -> Option<K>],
+    name: impl Fn(K) -> (String, Option<String>),
+) -> Parts {
+    let mut lists = values.iter().enumerate().filter_map(|(place, value)| {
+        let list = divide(all, |_| true, value, &name);
+        let is_named = |it: &Sample| {
+            value(it).map(&name).is_some_and(|(key, _)| list.heaviest.iter().any(|it| it.key == key))
+        };
+        let named: u64 = list.heaviest.iter().map(|it| it.volume.packets).sum();
+        let hides_more = values[place + 1..].iter().any(|coarser| {
+            let others = divide(all, |_| true, |it| coarser(it).filter(|_| !is_named(it)), &name);
+            others.heaviest.first().is_some_and(|it| it.volume.packets > named)
+        });
+        (!hides_more).then_some(list)
+    });
+    lists.next().unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -232,6 +245,14 @@ mod tests {
         assert_eq!(listed(&flood, Facet::DestinationPorts), (vec![], 2000, 0));
         assert_eq!(listed(&flood, Facet::SourceNetworks), (vec![("100.64.0.0/16", 2000)], 0, 0));
         assert_eq!(listed(&flood, Facet::Lengths), (vec![("1024-1279", 2000)], 0, 0));
+    }
+
+    #[test]
+    fn a_heavy_subnet_does_not_hide_a_heavier_network() {
+        let subnet = Headers { src: Some([192, 0, 2, 9].into()), ..udp(0, 53, 99) };
+        let scattered = (0..260).map(|number| udp(number, 53, 99));
+        let flood = described("udp", scattered.chain([subnet; 140]).map(|it| (it, 1, 1))).unwrap();
+        assert_eq!(listed(&flood, Facet::SourceNetworks).0, [("100.64.0.0/16", 260), ("192.0.0.0/16", 140)]);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! The leader's questions about where each flood comes from.
 //!
 //! A new flood is described from the samples that its replicas gathered to choose its matches, so collectors do nothing for
-//! it. Only a flood that was missed then, or has since doubled, has them asked, and those take turns. All that a new leader
+//! it. Only a flood that was missed then, or has since grown, has them asked, and those take turns. All that a new leader
 //! needs to know is in the ledger.
 
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use std::time::Duration;
 use floodwall_controller::{Handle, Shards};
 use floodwall_model::{RuleId, Time, Volume};
 use floodwall_query::{Approach, Merit, Replicas};
-use floodwall_rules::{Attack, Command, Rule};
+use floodwall_rules::{Attack, Command, Description, Rule};
 use floodwall_wire::query::{Glimpse, Reply, Request};
 use futures_util::future::join_all;
 use tokio::time::sleep;
@@ -26,8 +26,6 @@ const ONSET_AGE_MS: std::ops::Range<i64> = 1700..10_000;
 const ONSETS_AT_ONCE: usize = 64;
 /// The pause between two rounds of the floods that go on.
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(3);
-/// A flood that is so many times what it was is described again.
-const GROWTH: f64 = 2.0;
 /// Another replica is asked if the first takes this long.
 const PATIENCE: Duration = Duration::from_millis(400);
 /// How often a replica is asked while it waits for its collectors.
@@ -119,7 +117,7 @@ impl Inquirer<'_> {
         let (epoch, second) = self.controller.account().latest(rule.target(), now.epoch())?;
         let size = second.seen(rule.filter.stopped()).least;
         let known = rule.description.iter().fold(before, |most, it| most.larger(it.total));
-        if epoch <= rule.detected_at.epoch() || size.within(known.times(GROWTH)) {
+        if epoch <= rule.detected_at.epoch() || size.within(known.times(Description::LARGER)) {
             return None;
         }
         for _ in 0..POLLS {

@@ -9,9 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Rule;
 
-/// A later description must be of so many times the traffic, which chance does not give.
-const LARGER: f64 = 1.25;
-
 /// A way to divide a flood.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -57,8 +54,11 @@ pub struct Description {
 }
 
 impl Description {
+    /// A later description must be of so many times the traffic, which chance does not give.
+    pub const LARGER: f64 = 1.25;
+
     pub fn is_news_to(&self, rule: &Rule) -> bool {
-        rule.description.as_ref().is_none_or(|old| !self.total.within(old.total.times(LARGER)))
+        rule.description.as_ref().is_none_or(|old| !self.total.within(old.total.times(Self::LARGER)))
     }
 }
 

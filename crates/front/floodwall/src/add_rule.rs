@@ -119,7 +119,7 @@ fn review(review: Review) -> Result<()> {
     })
 }
 
-fn in_words(Hits { now, flood, usual, doubt, .. }: &Hits) -> String {
+fn in_words(Hits { now, flood, usual, margin, doubt, .. }: &Hits) -> String {
     let shares = [(flood, "the flood"), (usual, "the usual traffic"), (now, "what the routers export now")];
     let known =
         shares.iter().filter_map(|(share, what)| Some(format!("{:.1}% of {what}", 100.0 * (**share)?)));
@@ -127,5 +127,7 @@ fn in_words(Hits { now, flood, usual, doubt, .. }: &Hits) -> String {
         shares if shares.is_empty() => "How much these matches would hit is not known".into(),
         shares => format!("By the samples, these matches would hit {shares}"),
     };
+    let said =
+        margin.iter().fold(said, |said, it| format!("{said}, to within {} points", (100.0 * it).ceil()));
     doubt.iter().fold(said, |said, doubt| format!("{said}; {doubt}")) + "."
 }

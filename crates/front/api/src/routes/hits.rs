@@ -9,6 +9,7 @@ use crate::schema;
 
 /// Traffic that is less than this many times the usual has no flood in it to speak of.
 const LEAST_RISE: f64 = 1.5;
+const UNITS: [fn(Volume) -> f64; 2] = [|it| it.packets as f64, |it| it.bytes as f64];
 
 /// Each share is from 0 to 1.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -23,6 +24,8 @@ pub struct Hits {
     pub flood: Option<f64>,
     /// The share of the usual traffic's packets. Null if that is not known.
     pub usual: Option<f64>,
+    /// In 19 reviews of 20, each share is within this of the truth. Null if there is no share.
+    pub margin: Option<f64>,
     /// Why a figure is missing, or is not for all of the target.
     pub doubt: Option<String>,
 }
@@ -34,25 +37,36 @@ impl Hits {
                 |it: &&ShapeRate| selectors.iter().any(|selector| it.shape.headers().seem_hit_by(selector));
             [rates.iter().filter(is_hit).map(|it| it.volume).sum(), rates.iter().map(|it| it.volume).sum()]
         };
+        let errors = [error(now), usual.as_deref().map_or([0.0; 2], error)];
         let (now, usual) = (measure(now), usual.as_deref().map(measure));
         let share = |[hit, all]: [Volume; 2]| hit.packets as f64 / all.packets.max(1) as f64;
+        let flood = usual.and_then(|usual| share_of_rise(now, usual, errors));
+        let margins = [Some(now), usual].into_iter().zip(errors).filter_map(|(it, [error, _])| {
+            Some(error / it.map(|[_, all]| all.packets).filter(|all| *all > 0)? as f64)
+        });
         Self {
+            margin: margins.chain(flood.map(|[_, margin]| margin)).reduce(f64::max).map(|it| it.min(1.0)),
             traffic: Some(now[1]),
             now: (now[1].packets > 0).then(|| share(now)),
-            flood: usual.and_then(|usual| share_of_rise(now, usual)),
+            flood: flood.map(|[share, _]| share),
             usual: usual.map(share),
             doubt: usual.is_none().then(|| "its traffic from before is not known".into()),
         }
     }
 }
 
-/// Each is what is hit, and all.
-fn share_of_rise(now: [Volume; 2], usual: [Volume; 2]) -> Option<f64> {
-    let units: [fn(Volume) -> f64; 2] = [|it| it.packets as f64, |it| it.bytes as f64];
-    let rise = |unit: &fn(Volume) -> f64| unit(now[1]) / unit(usual[1]).max(1.0);
-    let unit =
-        units.into_iter().max_by(|a, b| rise(a).total_cmp(&rise(b))).filter(|it| rise(it) >= LEAST_RISE)?;
-    Some((unit(now[0].less(usual[0])) / unit(now[1].less(usual[1]))).min(1.0))
+/// Twice the most by which sampling typically moves a part of some traffic, in each of the `UNITS`.
+fn error(samples: &[ShapeRate]) -> [f64; 2] {
+    UNITS.map(|unit| samples.iter().map(|it| unit(it.volume).powi(2)).sum::<f64>().sqrt())
+}
+
+/// The share and its margin. `now` and `usual` are each what is hit, and all.
+fn share_of_rise(now: [Volume; 2], usual: [Volume; 2], errors: [[f64; 2]; 2]) -> Option<[f64; 2]> {
+    let rise = |(_, unit): &(usize, fn(Volume) -> f64)| unit(now[1]) / unit(usual[1]).max(1.0);
+    let risen = UNITS.into_iter().enumerate().max_by(|a, b| rise(a).total_cmp(&rise(b)));
+    let (place, unit) = risen.filter(|it| rise(it) >= LEAST_RISE)?;
+    let (hit, error) = (unit(now[0].less(usual[0])), errors[0][place].hypot(errors[1][place]));
+    Some([hit, error].map(|it| (it / unit(now[1].less(usual[1]))).min(1.0)))
 }
 
 #[cfg(test)]
@@ -69,6 +83,15 @@ mod tests {
             volume: Volume { packets, bytes: packets * u64::from(length) },
         };
         rates.iter().map(rate).collect()
+    }
+
+    #[test]
+    fn the_margin_is_that_of_the_samples_and_grows_with_the_usual_traffic_in_them() {
+        let margin = |usual: Option<&[_]>| {
+            let shapes = Shapes { now: udp(&[(100, 50); 100]), usual: usual.map(udp) };
+            (100.0 * Hits::of(&["udp".parse().unwrap()], &shapes).margin.unwrap()).round()
+        };
+        assert_eq!([margin(None), margin(Some(&[(100, 25); 100]))], [10.0, 22.0]);
     }
 
     #[test]

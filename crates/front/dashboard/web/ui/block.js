@@ -133,7 +133,7 @@ async function review(rule) {
 }
 
 /** @param {NonNullable<Review["hits"]>} hits */
-function hitShares({ now, flood, usual, doubt }) {
+function hitShares({ now, flood, usual, margin, doubt }) {
   /** @param {number | null} share @param {string} otherwise */
   const show = (share, otherwise) =>
     share === null ? otherwise : [`${(100 * share).toFixed(1)}% `, bar(share)];
@@ -144,6 +144,7 @@ function hitShares({ now, flood, usual, doubt }) {
       ["Of the usual traffic", show(usual, "not known")],
       ["Of all traffic now", show(now, doubt ? "not known" : "there is none")],
     ]),
+    margin !== null && h("p", null, `Each share is good to within ${Math.ceil(100 * margin)} points.`),
     doubt && h("p.warn", null, `Note that ${doubt}.`),
   ];
 }
