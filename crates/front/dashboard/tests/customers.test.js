@@ -2,8 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { agree, follow, press, see, seeFigure, withBrowser } from "./browser.js";
-import { Cluster } from "./cluster.js";
+import { SERVER, agree, follow, press, see, seeFigure, withBrowser } from "./browser.js";
+import { Cluster, eventually } from "./cluster.js";
 
 const CUSTOMERS = `customer,prefix,host_pps
 acme,198.18.0.0/24,100k
@@ -42,6 +42,19 @@ test("a customer's token, made in the settings, shows its own traffic and attack
   await isItsOwn();
   await page.locator("#nav").getByRole("link", { name: "Traffic" }).click();
   await see(page, /^acme$/, "h1");
+});
+
+test("a token's expiry has its year, and its customer is given no false reason for an attack's end", async () => {
+  const holder = ["yearly", "--role", "viewer", "--customer", "nestling", "--for", "366d"];
+  const token = (await cluster.output("token", "add", ...holder)).trim();
+  await see(await signedIn("settings?tab=tokens"), /\d+ \w+ 2\d{3} \d\d:/);
+  const { id } = await eventually("its rule", async () =>
+    (await cluster.get(SERVER, "rules")).rules?.find((/** @type {Rule} */ it) => it.customer === "nestling"),
+  );
+  await cluster.output("rules", "withdraw", id);
+  const page = await open(`#/attack?id=${id}&token=${token}`);
+  await see(page, "Flood lasted");
+  assert.doesNotMatch(await page.locator("body").innerText(), /went on in another|Why it ended/i);
 });
 
 test("behind a proxy that names the user, the page asks for no token and can make changes", async () => {

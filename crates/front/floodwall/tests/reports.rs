@@ -31,3 +31,19 @@ fn an_address_or_a_network_stands_for_its_own_customers_latest_attack() {
     let spared = cluster.succeed(&["explain", "198.18.6.1"]);
     assert!(!spared.contains("suppressed"), "{spared}");
 }
+
+#[test]
+fn a_rule_names_everyone_with_an_order_and_the_audit_log_tells_a_replacement() {
+    let cluster = Cluster::start(env!("CARGO_BIN_EXE_floodwall"), Spec::default());
+    let order = |by: &str, what: &str, replace: bool| {
+        let body =
+            serde_json::json!({ "target": "198.18.0.7", "matches": [what], "by": by, "replace": replace });
+        let (code, rule) = cluster.request("POST", "controller-0", "/api/v1/rules", &body);
+        (code == 200).then(|| ["ana", "bob"].map(|name| rule["reason"].to_string().contains(name)))
+    };
+    assert_eq!(eventually("an order", || order("ana", "icmp", false)), [true, false]);
+    assert_eq!(eventually("another", || order("bob", "esp", false)), [true, true]);
+    assert!(!cluster.succeed(&["audit"]).contains("replacing"));
+    assert_eq!(eventually("a replacement", || order("bob", "gre", true)), [false, true]);
+    assert!(cluster.succeed(&["audit"]).contains("gre, replacing all earlier orders"));
+}

@@ -7,7 +7,7 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use floodwall_attacks::network_in;
 use floodwall_controller::{Actor, Deed, Entry, Terms};
-use floodwall_model::{Customers, Epoch, Privilege, Time};
+use floodwall_model::{Customers, Epoch, Privilege, Selector, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -240,9 +240,15 @@ fn finds(text: &str, entry: &Entry, customers: &Customers) -> bool {
         Some(wanted) => named.any(|network| overlap(network, wanted)),
         None => {
             [&entry.action, &entry.subject, &entry.comment].into_iter().any(holds)
+                || is_by(entry, text)
                 || named.filter_map(|network| customers.row_around(network)).any(|row| holds(&row.customer))
         }
     }
+}
+
+/// A proxy's user is logged as `NAME via TOKEN`.
+fn is_by(entry: &Entry, name: &str) -> bool {
+    entry.by.split(" via ").chain([&*entry.by]).any(|it| it.eq_ignore_ascii_case(name))
 }
 
 fn search(
@@ -251,13 +257,37 @@ fn search(
     customers: &Customers,
 ) -> Audit {
     let text = query.q.unwrap_or_default().trim().to_lowercase();
+    // A reflection's port is logged by its name.
+    let selector = format!("udp src-port {text}").parse::<Selector>().ok();
+    let signature =
+        Selector::whole_classes(selector.into_iter()).signatures().next().map(|it| it.to_string());
     let mut found = all.filter(|entry| {
-        query.by.as_ref().is_none_or(|by| entry.by.eq_ignore_ascii_case(by.trim()))
+        query.by.as_ref().is_none_or(|by| is_by(entry, by.trim()))
             && query.action.as_ref().is_none_or(|action| entry.action.eq_ignore_ascii_case(action))
-            && finds(&text, entry, customers)
+            && (finds(&text, entry, customers)
+                || signature.as_ref().is_some_and(|it| entry.subject.contains(it)))
             && (query.from.unwrap_or(Epoch::MIN)..query.to.unwrap_or(Epoch::MAX)).contains(&entry.at.epoch())
             && query.before.is_none_or(|before| entry.number < before)
     });
     let entries = found.by_ref().take(most(query.limit)).collect();
     Audit { entries, more: found.next().is_some() }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn an_entry_is_found_by_a_proxys_user_and_by_the_port_of_its_signature() {
+        let entry = json!({ "number": 1, "at": 0, "by": "ana via sso", "action": "block", "subject": "memcached", "comment": "" });
+        for (field, text, count) in
+            [("by", "ana", 1), ("q", "Ana", 1), ("q", "11211", 1), ("by", "an", 0), ("q", "123", 0)]
+        {
+            let all = std::iter::once(from_value::<Entry>(entry.clone()).unwrap().into());
+            let found = search(all, from_value(json!({ field: text })).unwrap(), &Vec::new().into());
+            assert_eq!(found.entries.len(), count, "{field}={text}");
+        }
+    }
 }

@@ -236,10 +236,12 @@ impl Rule {
         let (origin, reason) = match &rule.origin {
             Origin::Automatic => (Source::Automatic, None),
             Origin::Cover => (Source::Cover, None),
-            Origin::Operator { by, comment, .. } if comment.is_empty() => {
-                (Source::Operator, Some(by.clone()))
+            Origin::Operator { by, comment, .. } => {
+                let latest = if comment.is_empty() { by.clone() } else { format!("{by}: {comment}") };
+                let others = rule.orders.iter().map(|it| &it.by).filter(|it| *it != by);
+                let others = std::collections::BTreeSet::from_iter(others).into_iter();
+                (Source::Operator, Some(others.fold(latest, |all, other| format!("{other} and {all}"))))
             }
-            Origin::Operator { by, comment, .. } => (Source::Operator, Some(format!("{by}: {comment}"))),
             Origin::Alert(why) => (Source::Alert, Some(why.to_string())),
         };
         let state = match (&rule.ending, origin, rule.installed_at) {
@@ -251,7 +253,9 @@ impl Rule {
         let evidence = rule.evidence.as_ref();
         let (matches, fingerprint) = (rule.filter.shown_matches(), rule.filter.fingerprint.as_ref());
         let ends: Option<Vec<_>> = rule.orders.iter().map(|order| order.until).collect();
-        let collateral = rule.collateral();
+        // Nothing measures what an operator's matches hit.
+        let has_own_matches = rule.orders.iter().any(|it| matches!(it.measure, Measure::Match { .. }));
+        let collateral = rule.collateral().filter(|_| !has_own_matches);
         Self {
             id: rule.id().clone(),
             target: rule.target(),

@@ -244,7 +244,9 @@ pub(super) async fn block(
     let new: NewRule = json(&body)?;
     let (by, comment) = remarks(&actor, new.by.clone(), new.comment.clone())?;
     let block = Block { by, comment, ..new.block(privilege)? };
-    let deed = deed(&actor, "block", new_rule::in_words(&block), &block.by, &block.comment);
+    let subject =
+        new_rule::in_words(&block) + if new.replace { ", replacing all earlier orders" } else { "" };
+    let deed = deed(&actor, "block", subject, &block.by, &block.comment);
     command(&api, deed, if new.replace { Command::Replace(block) } else { Command::Block(block) }).await
 }
 

@@ -147,9 +147,10 @@ export function outlook(rule) {
   const suppression = isSuppressed ? [`not blocked until ${untilThen(suppressed_until)}`] : [];
   if (!live) return words([ended_because, ...suppression, ...still_dropped].join("; "));
   if (origin === "alert") return words([...suppression, reason].join("; "));
+  const which = rule.orders?.some((order) => order.expires_at !== expires_at) ? "its longest order " : "";
   if (origin === "operator")
     return words(
-      `by hand${reason === null ? "" : `, ${reason}`}${expires_at ? `; until ${untilThen(expires_at)}` : ""}`,
+      `by hand${reason === null ? "" : `, ${reason}`}${expires_at ? `; ${which}until ${untilThen(expires_at)}` : ""}`,
     );
   if (clock.customer && live.quiet_seconds === 0) return words("not yet known to be over");
   if (live.held || !live.hold_seconds) return words(live.held);

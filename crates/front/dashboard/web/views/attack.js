@@ -120,7 +120,9 @@ function storyFor(id, rule, record) {
     : rule?.id === id && rule.ended_at === (record?.ended_at ?? rule.ended_at);
   if (rule && isOwn) return record ? { ...rule, customer: record.customer, incident: record.incident } : rule;
   if (!record?.ended_at) return rule && undefined;
-  const ended_because = record.ended_because ?? "its record ends here, and its rule went on in another";
+  // A customer's token is told no reason, whatever it was.
+  const ended_because =
+    record.ended_because ?? (live.customer ? null : "its record ends here, and its rule went on in another");
   return { ...record, ended_because, span_end: null, edges: [], classes: [], would_still_drop: [] };
 }
 
@@ -209,12 +211,13 @@ function headline(rule, totals) {
       now ? duration(live.now() - detected_at) : lasted(totals),
       `from ${day(since)} ${time(since)}`,
     ),
-    h(
-      ".figure.wide",
-      null,
-      h(".label", null, now ? "Outlook" : "Why it ended"),
-      h(".words", null, outlook(rule)),
-    ),
+    (now || rule.ended_because) &&
+      h(
+        ".figure.wide",
+        null,
+        h(".label", null, now ? "Outlook" : "Why it ended"),
+        h(".words", null, outlook(rule)),
+      ),
   ];
 }
 

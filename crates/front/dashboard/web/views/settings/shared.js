@@ -63,7 +63,8 @@ export function entered(name) {
 
 /** @param {number} ms */
 export function moment(ms) {
-  return `${day(ms)} ${time(ms)}`;
+  const year = new Date(ms).getFullYear();
+  return `${day(ms)}${year === new Date().getFullYear() ? "" : ` ${year}`} ${time(ms)}`;
 }
 
 /** @param {string} name @param {string} text */
