@@ -6,6 +6,9 @@ use std::ops::Range;
 use floodwall_model::{Bounds, Epoch, Volume};
 use serde::{Deserialize, Serialize};
 
+/// A second beside a flood may hold its beginning or its end, if it has this part of the flood more than the second beyond it.
+const PART_OF_FLOOD: f64 = 0.05;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CurveSecond {
     /// What the routers exported.
@@ -28,7 +31,8 @@ pub struct CurveSecond {
     pub is_before_flood: bool,
     /// The last second may be flooded, and this one's counters may hold its drops.
     pub is_after_flood: bool,
-    /// Nothing is missing, and it may still have been: a counter can cover classes that have different limits.
+    /// Nothing is missing, and it may still have been: a counter can cover classes that have different limits, and a flood can
+    /// begin or end inside a second.
     pub may_be_flood: bool,
 }
 
@@ -102,6 +106,18 @@ impl Curve {
 
     /// Marks what each second shows of its neighbours.
     pub(crate) fn relate(&mut self) {
+        let holds_part = |epoch: Epoch, way: i64| {
+            let flood =
+                self.0.get(&(epoch + way)).filter(|it| it.is_flood)?.offered.least.times(PART_OF_FLOOD);
+            let excess = self.0[&epoch].seen.least.less(self.0.get(&(epoch - way))?.seen.most?);
+            Some(excess.packets > flood.packets && excess.bytes > flood.bytes)
+        };
+        let calm = self.0.iter().filter(|(_, it)| !it.is_flood).map(|(epoch, _)| *epoch);
+        for epoch in
+            Vec::from_iter(calm.filter(|it| [-1, 1].map(|way| holds_part(*it, way)).contains(&Some(true))))
+        {
+            self.0.entry(epoch).and_modify(|it| it.may_be_flood = true);
+        }
         let mut seconds = self.0.iter_mut().peekable();
         while let Some((epoch, second)) = seconds.next() {
             let Some((_, next)) = seconds.peek_mut().filter(|(next, _)| **next == epoch + 1) else {

@@ -36,7 +36,7 @@ pub fn keep(controller: Handle, tell: Tell, atlas: Atlas) -> (Arc<Attacks>, impl
         // The others copy old records only once, so they get no answer until it has them all.
         let share = async {
             newer::take_over(&attacks).await;
-            tokio::join!(answer(&attacks, peers), upkeep::run(&attacks))
+            tokio::join!(answer(&attacks, peers), upkeep::run(&attacks), crate::standing::run(&attacks))
         };
         tokio::join!(share, listen(&attacks), save(&attacks), inquiries::run(&attacks.controller, atlas));
     })

@@ -18,6 +18,7 @@ mod describing;
 mod driver;
 mod gist;
 mod inquiries;
+mod neighbours;
 mod newer;
 pub mod packing;
 mod peers;
@@ -27,6 +28,7 @@ mod recorder;
 mod retention;
 mod salvage;
 mod search;
+mod standing;
 mod store;
 mod survey;
 #[cfg(test)]

@@ -109,6 +109,16 @@ impl Head {
         self.totals.flood.map_or(Epoch::MAX, |(first, _)| first).min(self.began_at.epoch())
     }
 
+    /// The second by which it is dated. An operator's rule can be much older than the flood that it meets.
+    pub fn onset(&self) -> Epoch {
+        self.totals.flood.map_or(self.began_at.epoch(), |(first, _)| first)
+    }
+
+    /// An operator's rule, and one that came with its target, are attacks only once they have met a flood.
+    pub fn is_attack(&self) -> bool {
+        self.totals.flood.is_some() || (self.gist.incident.is_some() && !self.is_inherited())
+    }
+
     /// The seconds that its curve spans. The newest seconds of one that goes on are still being reported.
     pub(crate) fn span(&self) -> Range<Epoch> {
         let end = self.last_known().epoch() + if self.ended_at.is_some() { 1 } else { -2 };

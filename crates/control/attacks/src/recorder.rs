@@ -16,6 +16,7 @@ use ipnet::IpNet;
 use rangemap::RangeSet;
 
 use crate::curve::{Curve, CurveSecond};
+use crate::neighbours::Neighbours;
 use crate::reading::{TargetLimits, proof};
 use crate::record::{AtEdge, Details, Head, ONSET_MS, Record};
 use crate::totals::Totals;
@@ -104,7 +105,14 @@ impl Open {
     }
 
     /// Its unsaved seconds before `end`, with no story. `on_target` are all the attacks on its target.
-    fn read(&self, end: Epoch, on_target: &[Self], Sources { account, plans, now }: Sources<'_>) -> Record {
+    fn read(
+        &self,
+        end: Epoch,
+        on_target: &[Self],
+        neighbours: &mut Neighbours,
+        sources: Sources<'_>,
+    ) -> Record {
+        let Sources { account, plans, now } = sources;
         let (attack, mut details, mut curve) = (&self.attack, Details::default(), Curve::default());
         let mut totals = Totals::default();
         let rescued =
@@ -133,6 +141,10 @@ impl Open {
                 (false, _) => second,
             };
             let (mut read, vectors) = limits.read(&second, own, stopped);
+            let has_a_part = || second.offered(own & stopped).least != Volume::ZERO;
+            if !read.is_flood && has_a_part() && neighbours.are_flooded(attack.target, epoch, sources) {
+                (read.is_flood, read.is_reached) = (true, true);
+            }
             if attack.is_alert {
                 (read.dropping, read.dropped) = (Bounds::exactly(Volume::ZERO), Volume::ZERO);
                 read.hidden = Some(Volume::ZERO);
@@ -215,6 +227,14 @@ impl Recorder {
     pub(crate) fn going_on(&self, rule: &Rule) -> Option<RuleId> {
         let mut on_target = self.open.get(&rule.target())?.iter().map(|open| &open.attack);
         on_target.find(|it| it.rule == *rule.id() && it.ended_at.is_none()).map(|it| it.id.clone())
+    }
+
+    /// The attacks that go on under rules which only an operator's orders keep in force.
+    pub(crate) fn only_ordered(&self) -> Vec<RuleId> {
+        let standing = self.open.values().flatten().filter(|Open { attack, rule, .. }| {
+            attack.ended_at.is_none() && !rule.orders.is_empty() && rule.filter.classes.is_empty()
+        });
+        standing.map(|open| open.attack.id.clone()).collect()
     }
 
     /// Takes some of the attacks that have begun, changed or ended. Returns whether it now has them all.
@@ -306,7 +326,8 @@ impl Recorder {
         let (now, current_in, tell) = (sources.now, self.current_at.epoch(), self.tell);
         let (slowing, is_current) = (self.slowing() as i64, self.is_current(now));
         let is_due = |since: Time, period_ms: i64| !(0..period_ms * slowing).contains(&now.ms_since(since));
-        let mut over = Vec::new();
+        let batch = self.open.range(after(self.saved_through)).take(self.batch()).map(|(target, _)| *target);
+        let (mut over, mut neighbours) = (Vec::new(), self.neighbours(batch, sources.plans));
         let is_done = self.visit_next(|place, on_target| {
             let open = &on_target[place];
             let Attack { target, ended_at, .. } = *open.attack;
@@ -317,7 +338,7 @@ impl Recorder {
             let are_details_due =
                 open.details_saved_at.is_none_or(|at| ended_at.is_none() && is_due(at, SAVE_DETAILS_MS));
             if has_seconds || are_details_due || !open.rescued.is_empty() {
-                let mut record = open.read(end, on_target, sources);
+                let mut record = open.read(end, on_target, &mut neighbours, sources);
                 let has_edges =
                     are_details_due || ended_at.is_some() || open.attack.seconds().end < Epoch::MAX;
                 let edges = if has_edges { open.edges(is_current, sources) } else { Default::default() };
@@ -333,6 +354,10 @@ impl Recorder {
         });
         over.iter().for_each(|id| self.forget(id));
         is_done
+    }
+
+    fn neighbours(&self, targets: impl Iterator<Item = IpNet>, plans: &Plans) -> Neighbours {
+        Neighbours::of(targets, plans.newest(), |from| self.open.range(from..).map(|(target, _)| *target))
     }
 
     fn slowing(&self) -> usize {
@@ -371,7 +396,9 @@ impl Recorder {
     pub(crate) fn unsaved(&self, id: &str, sources: Sources<'_>) -> Option<Record> {
         let on_target = self.open.get(self.targets.get(id)?)?;
         let open = on_target.iter().find(|open| *open.attack.id == *id)?;
-        let mut record = open.read(self.current_at.epoch() + SHOWN_AHEAD_SECONDS, on_target, sources);
+        let neighbours = &mut self.neighbours(std::iter::once(open.attack.target), sources.plans);
+        let mut record =
+            open.read(self.current_at.epoch() + SHOWN_AHEAD_SECONDS, on_target, neighbours, sources);
         record.describe(
             (self.tell)(&open.rule, &open.attack),
             open.edges(self.is_current(sources.now), sources),

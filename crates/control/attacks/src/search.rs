@@ -28,7 +28,7 @@ pub struct Search {
     /// Only those that have nothing from before this second.
     pub held_from: Epoch,
     pub incident: Option<RuleId>,
-    /// Only those whose [`Head::first_second`] is this or later.
+    /// Only those whose [`Head::onset`] is this or later.
     pub since: Option<Epoch>,
     /// Only those whose target overlaps this.
     pub within: Option<IpNet>,
@@ -52,7 +52,7 @@ impl Search {
             .as_deref()
             .and_then(Incident::time_in)
             .map(|at| at.0.saturating_sub(UNCOMMITTED_MS));
-        incident.max(self.since.map(|since| since.saturating_mul(1000))).unwrap_or(i64::MIN)
+        incident.unwrap_or(i64::MIN)
     }
 
     /// Every record that it finds has a lesser key.
@@ -68,7 +68,7 @@ impl Search {
             && self.to.is_none_or(|to| head.first_second() < to)
             && self.customer.as_ref().is_none_or(|customer| head.customer == *customer)
             && head.is_all_from(self.held_from)
-            && self.since.is_none_or(|since| head.first_second() >= since)
+            && self.since.is_none_or(|since| head.onset() >= since)
             && (self.incident.is_none() || self.incident == head.gist.incident)
             && self.within.is_none_or(|within| within.contains(&head.target) || head.target.contains(&within))
             && (*head.id == *self.text || is_found_by(&self.text, &head.customer, head.target))

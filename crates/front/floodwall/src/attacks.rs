@@ -94,7 +94,10 @@ fn search(client: &Client, search: &Search) -> Result<Attacks> {
             .maybe("before", all.next.take());
         let page: Attacks = client.get(route)?;
         all.attacks.extend(page.attacks);
-        (all.next, all.unheard) = (page.next, page.unheard);
+        all.next = page.next;
+        all.unheard.extend(page.unheard);
+        all.unheard.sort();
+        all.unheard.dedup();
         if all.next.is_none() || all.attacks.len() >= most {
             return Ok(all);
         }
@@ -137,7 +140,7 @@ fn table(attacks: &[Attack]) -> Result<()> {
     let mut table =
         Table::new(&["ID", "BEGAN", "TARGET", "CUSTOMER", "STOPPED", "STATE", "LASTED", "PEAK", "VOLUME"]);
     for Attack { rule, totals, answers } in attacks {
-        let began_at = totals.flood_from.map(Time::start_of).into_iter().fold(rule.detected_at, Time::min);
+        let began_at = totals.flood_from.map_or(rule.detected_at, Time::start_of);
         table.row([
             rule.id.to_string(),
             moment(began_at),

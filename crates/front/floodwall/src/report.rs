@@ -48,7 +48,8 @@ pub(crate) fn save(html: &str, path: &Path) -> Result<()> {
 
 pub(crate) fn show(Sheet { title, facts, warnings, tables }: Sheet) -> Result<()> {
     output::line(title.replace(char::is_control, " ") + "\n")?;
-    facts.iter().try_for_each(|(name, value)| output::line(format!("{name:14}{value}")))?;
+    let width = facts.iter().map(|(name, _)| name.len() + 2).max().unwrap_or(0);
+    facts.iter().try_for_each(|(name, value)| output::line(format!("{name:width$}{value}")))?;
     warnings.iter().try_for_each(output::line)?;
     tables.into_iter().try_for_each(|Table { headings, rows }| {
         let headings = Vec::from_iter(headings.iter().map(|heading| heading.to_uppercase()));

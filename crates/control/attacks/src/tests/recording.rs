@@ -38,6 +38,41 @@ fn an_ended_attack_keeps_its_true_peak_volume_and_seconds() {
 }
 
 #[test]
+fn each_flood_under_a_standing_rule_is_an_attack_of_its_own_time() {
+    let mut controller = Controller::new();
+    let block = floodwall_rules::Block::new(target(), ClassSet::ALL, None, "ana");
+    controller.apply(&Command::Block(block), Time::start_of(START));
+    for minute in (START..START + 900).step_by(60) {
+        let is_flooded = |age| matches!(age, 100..110 | 200..210 | 600..610);
+        controller.play(minute..minute + 60, |age| seen(Class::Ntp, if is_flooded(age) { 5000 } else { 5 }));
+        let (ids, now) = (controller.recorder.only_ordered(), Time::start_of(minute + 61));
+        let over = crate::standing::with_past_floods(&controller.database, ids, now).unwrap();
+        controller.apply(&Command::Renew(over), now);
+    }
+    let since = |age| {
+        let found = controller.search(Search { since: Some(START + age), ..Search::default() });
+        Vec::from_iter(found.iter().map(|it| (it.head.onset() - START, it.head.totals.volume().packets)))
+    };
+    assert_eq!(since(50), [(600, 50_000), (100, 100_000)]);
+    assert_eq!(since(590), [(600, 50_000)]);
+}
+
+#[test]
+fn the_upper_ends_hold_the_half_seconds_in_which_a_flood_began_and_ended() {
+    let mut controller = Controller::under_attack();
+    let traffic = |age| match age {
+        -1 | 2 => 900,
+        0 | 1 => 1800,
+        _ => 0,
+    };
+    controller.play(START - 1..START + 20, |age| seen(Class::Ntp, traffic(age)));
+    controller.end(START + 20);
+    let totals = controller.get(1).head.totals;
+    assert_eq!([totals.volume(), totals.volume_at_most()], [3600, 5400].map(packets));
+    assert_eq!((totals.flood_seconds(), totals.flood_seconds_at_most()), (Some(2), Some(4)));
+}
+
+#[test]
 fn drops_are_whole_or_marked_and_never_too_many_whatever_each_controller_misses_and_copies() {
     for seed in 0..40 {
         let mut rng = StdRng::seed_from_u64(seed);

@@ -74,7 +74,7 @@ pub struct WholeIncident {
     pub summary: Digest,
     /// The first 1,000, in order. `/attacks?incident=` has them all.
     pub attacks: Vec<Brief>,
-    /// The id of the one with the highest peak in bytes.
+    /// The id of the one with the highest peak in bytes. A flood that the customer sent comes last.
     #[schema(value_type = String)]
     pub largest: RuleId,
     /// The controllers that did not answer. They may know more.
@@ -110,7 +110,7 @@ pub(super) async fn incidents(
     let mut by_id = HashMap::new();
     let survey =
         api.attacks.survey(Search { customer, held_from: caller.since, ..Search::default() }, |head| {
-            let Some(id) = head.gist.incident.clone() else { return };
+            let Some(id) = head.gist.incident.clone().filter(|_| head.is_attack()) else { return };
             let attack = Brief::new(head);
             let ListedIncident { incident, summary } = by_id.entry(id.clone()).or_insert_with(|| {
                 ListedIncident { incident: Incident::begun_by(id, &attack), summary: Sum::default() }
@@ -148,9 +148,11 @@ pub(super) async fn find(api: &Api, id: &str, held_from: Epoch) -> Result<WholeI
     let (mut first, mut largest) = (BTreeMap::new(), BTreeMap::new());
     let survey =
         api.attacks.survey(Search { incident: Some(id.into()), held_from, ..Search::default() }, |head| {
-            let (key, attack) = (head.key(), Brief::new(head));
+            let (key, is_attack, attack) = (head.key(), head.is_attack(), Brief::new(head));
             incident.get_or_insert_with(|| Incident::begun_by(id.into(), &attack)).add(&attack);
-            all.add(&attack);
+            if is_attack {
+                all.add(&attack);
+            }
             keep_first(&mut largest, 1, attack.rank(), attack.id.clone());
             keep_first(&mut first, MOST_ATTACKS, key, attack);
         });

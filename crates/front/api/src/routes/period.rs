@@ -104,8 +104,7 @@ pub(super) async fn find(
         ..Search::default()
     };
     let survey = api.attacks.survey(search, |head| {
-        // An operator's block is an attack only if it has met a flood.
-        if head.gist.incident.is_some() || head.totals.flood.is_some() {
+        if head.is_attack() && head.onset() < to {
             let attack = Brief::new(head);
             all.add(&attack);
             days.entry(attack.began_at.epoch().div_euclid(DAY) * DAY).or_default().add(&attack);

@@ -136,9 +136,10 @@ impl Brief {
         ]
     }
 
-    /// The largest sorts first.
-    pub(super) fn rank(&self) -> (Reverse<u64>, Time, RuleId) {
-        (Reverse(self.totals.peak.unwrap_or_default().bytes), self.began_at, self.id.clone())
+    /// The largest attack on the customer sorts first.
+    pub(super) fn rank(&self) -> (bool, Reverse<u64>, Time, RuleId) {
+        let size = Reverse(self.totals.peak.unwrap_or_default().bytes);
+        (self.outcome == Fate::Outbound, size, self.began_at, self.id.clone())
     }
 }
 
@@ -313,6 +314,18 @@ mod tests {
             digester.add(&serde_json::from_value(attack).unwrap());
         }
         digester.finish()
+    }
+
+    #[test]
+    fn a_flood_that_the_customer_sent_is_never_the_largest_attack_on_it() {
+        let rank = |outcome, peak| {
+            let attack = json!({
+                "id": "r", "target": "198.18.0.7/32", "customer": "acme", "began_at": 0, "outcome": outcome, "vectors": [],
+                "totals": { "peak": megabytes(peak), "complete": true, "dropped_complete": true },
+            });
+            serde_json::from_value::<Brief>(attack).unwrap().rank()
+        };
+        assert!([rank("blocked", 240), rank("not_blocked", 9), rank("outbound", 490)].is_sorted());
     }
 
     #[test]

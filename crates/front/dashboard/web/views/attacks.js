@@ -202,9 +202,9 @@ function currentPanel(tabs, page, order) {
   );
 }
 
-/** Behind late export a flood begins well before it is detected. @param {Attack} attack */
+/** A flood can begin well before or after its rule. @param {Attack} attack */
 function began({ detected_at, totals }) {
-  const at = Math.min(detected_at, 1000 * (totals.flood_from ?? Infinity));
+  const at = totals.flood_from ? 1000 * totals.flood_from : detected_at;
   return `${day(at)} ${time(at)}`;
 }
 
