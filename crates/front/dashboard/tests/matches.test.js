@@ -91,7 +91,11 @@ test("a withdrawal does not end the block that another operator made while its d
   router.traffic.set("198.19.0.9", 60);
   t.after(() => router.traffic.delete("198.19.0.9"));
   await atEdge("198.19.0.9", [{ protocol: "udp" }]);
-  const [{ id }] = (await cluster.get(SERVER, "rules?within=198.19.0.9")).rules;
+  // A filter can reach the edge before its rule is committed.
+  const { id } = await eventually(
+    "its rule",
+    async () => (await cluster.get(SERVER, "rules?within=198.19.0.9")).rules?.[0],
+  );
   const page = await signedIn(`attack?id=${id}`);
   await press(page, "Withdraw…");
   await see(page, "Do not block it again for", "dialog");
