@@ -2,6 +2,7 @@
 
 import html
 import re
+import struct
 import threading
 
 import rig
@@ -59,12 +60,24 @@ def wait_saved(cluster, minute):
     until(lambda: (answer := api(cluster, f"/minutes/{minute}"))[0] == 200 and answer[1]["saved"], 240, "the saved minute")
 
 
-def volume_holds(cluster, end, sent):
+sent_records = []
+
+
+def counted(source):
+    """Notes what a source sends, since a router that is held up skips ticks."""
+    def noting(tick):
+        sent_records.extend(records := source(tick))
+        return records
+    return noting
+
+
+def volume_holds(cluster, end):
     """Judges the period's volume, once the records of floods that end then are saved, and their rules are withdrawn."""
     sleep_until(end + 10)
     for rule in must(cluster, "/rules")["rules"]:
         must(cluster, f"/rules/{rule['id']}", method="DELETE")
     time.sleep(10)
     volume = must(cluster, "/summary")["summary"]["volume"]
+    sent = sum(samples * rate for samples, _, rate in (struct.unpack("!III", it[-12:]) for it in sent_records))
     least, most = volume["at_least"]["packets"], volume["at_most"]["packets"]
     return 0.95 * least <= sent <= 1.05 * most, f"{sent:,} packets were sent, and the volume is {least:,} to {most:,}"

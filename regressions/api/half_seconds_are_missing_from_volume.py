@@ -13,8 +13,8 @@ def main():
     with Cluster("customer,prefix,host_pps\nacme,198.18.0.0/16,200k\n") as cluster:
         traffic, onset = Traffic(cluster, "198.18.200.1"), int(time.time()) + (8 if CONTROL else 8.5)
         for n in range(4):
-            traffic.play(n, pace([f"198.18.0.{n + 1}"], "udp", 360, onset + 3 * n, onset + 3 * n + 3))
-        return volume_holds(cluster, onset + 12, 360_000 * 12)
+            traffic.play(n, counted(pace([f"198.18.0.{n + 1}"], "udp", 360, onset + 3 * n, onset + 3 * n + 3)))
+        return volume_holds(cluster, onset + 12)
 
 
 judged(main)

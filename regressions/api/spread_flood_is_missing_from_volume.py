@@ -15,9 +15,9 @@ def main():
     with Cluster("customer,prefix,host_pps,subnet_pps\nacme,198.18.0.0/16,200k,500k\n") as cluster:
         traffic, onset, seconds = Traffic(cluster, "198.18.200.1"), int(time.time()) + 8, 12 if CONTROL else 24
         for n, host in enumerate(HOSTS):
-            traffic.play(host, pace([host], "udp", 600, onset + 3 * n, onset + 3 * n + 3))
-        traffic.play("all", pace(HOSTS, "udp", 150, onset + 12, onset + seconds))
-        return volume_holds(cluster, onset + seconds, 600_000 * seconds)
+            traffic.play(host, counted(pace([host], "udp", 600, onset + 3 * n, onset + 3 * n + 3)))
+        traffic.play("all", counted(pace(HOSTS, "udp", 150, onset + 12, onset + seconds)))
+        return volume_holds(cluster, onset + seconds)
 
 
 judged(main)
