@@ -633,3 +633,10 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Four known issues that are limits of the design](limits-of-history-and-time.md)
 - [A test's client lost a connection](test-client-reused-a-closed-connection.md)
 - [Two leads that were confirmed and are still open](two-leads-behind-real-probes.md)
+- [A preview misjudged a customer's total](preview-misjudged-totals.md)
+- [A volume left out parts of a flood, and was given as exact](volume-left-out-parts-of-a-flood.md)
+- [Attacks were in the wrong period's or the wrong customer's report](attacks-in-the-wrong-report.md)
+- [Traffic that was not counted read as none, and a bound as exact](uncounted-traffic-read-as-zero.md)
+- [Shares of a flood were false, or had no margin](false-shares-of-a-flood.md)
+- [Pages and the audit log said false things of rules and tokens](false-words-on-rules-and-tokens.md)
+- [A withdrawal that commits late cuts its record short](late-withdrawal-cuts-the-record.md)
