@@ -2,10 +2,10 @@
 
 **Found by** an independent, model-run test of the dashboard and the reports.
 
-**How it showed.** A customer read that an ended attack's rule went on. A replacement was logged as an addition, and searches missed a proxy's user and port 11211. A rule with two operators' orders named one, and its collateral ignored their matches. A token's expiry had no year.
+**How it showed.** A customer read that an ended attack's rule went on. A replacement was logged as an addition, and searches missed a proxy's user and port 11211. A rule with two operators' orders named one. A token's expiry had no year.
 
 **Cause.** Each text was made from only a part of the facts. The page took a withheld reason for an absent one.
 
-**Fix.** The page gives a customer no reason. The log says that a block replaced the earlier orders, which its earlier entries list, and is searched by user and by a signature's port. A rule names everyone who has an order in it, and has no collateral while they have matches. Dates in the settings have their year unless it is this one.
+**Fix.** The page gives a customer no reason. The log says that a block replaced the earlier orders, which its earlier entries list, and is searched by user and by a signature's port. A rule names everyone who has an order in it. Dates in the settings have their year unless it is this one.
 
 **Test.** `customers.test.js`, `a_rule_names_everyone_with_an_order` and `an_entry_is_found_by_a_proxys_user`.

@@ -253,9 +253,7 @@ impl Rule {
         let evidence = rule.evidence.as_ref();
         let (matches, fingerprint) = (rule.filter.shown_matches(), rule.filter.fingerprint.as_ref());
         let ends: Option<Vec<_>> = rule.orders.iter().map(|order| order.until).collect();
-        // Nothing measures what an operator's matches hit.
-        let has_own_matches = rule.orders.iter().any(|it| matches!(it.measure, Measure::Match { .. }));
-        let collateral = rule.collateral().filter(|_| !has_own_matches);
+        let collateral = rule.collateral();
         Self {
             id: rule.id().clone(),
             target: rule.target(),
