@@ -189,6 +189,24 @@ impl Second {
         each.filter(|(_, volume)| *volume != Volume::ZERO).collect()
     }
 
+    /// The least that the filter hit of some classes, in parts that add up. Each part has the fewest classes that the export or
+    /// the counters can narrow it to: one, those of a protocol, or all that were counted together.
+    pub fn hit_parts(&self, classes: ClassSet) -> Vec<(ClassSet, Volume)> {
+        let together = self.counted_together() & classes;
+        let protocols = together.protocols().map(|it| it.classes() & together);
+        let mut parts = Vec::<(ClassSet, Volume)>::new();
+        for group in classes.iter().map(ClassSet::from).chain(protocols).chain([together]) {
+            let is_inside = |classes: ClassSet| classes.without(group).is_empty();
+            let counted = Together::of(self.counters().filter(|it| is_inside(it.classes)), |_| Volume::ZERO);
+            let shown = self.entry.export.as_ref().map_or(Volume::ZERO, |it| self.matched(&it.own, group));
+            let known: Volume = parts.iter().filter(|(it, _)| is_inside(*it)).map(|(_, part)| *part).sum();
+            let hit = shown.larger(spans::least(counted.in_span, counted.sum));
+            parts.push((group, hit.less(known.times(UNEXPLAINED))));
+        }
+        parts.retain(|(_, part)| *part != Volume::ZERO);
+        parts
+    }
+
     /// The load on whichever of the limits is surely the most exceeded.
     pub fn load(&self, limits: &[ClassLimit]) -> Option<Load> {
         let each = limits.iter().map(|&limit| {

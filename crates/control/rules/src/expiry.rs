@@ -2,15 +2,18 @@
 //!
 //! Such a flood has had no need of matches of its own. So just before the order ends, the part of it that stops the flood
 //! becomes the rule's automatic matches, and those end on quiet.
+//!
+//! Traffic is known by class, and not by match. What a match that stays can have hit is therefore no reason to keep an order.
 
 use std::cmp::Reverse;
 
-use floodwall_model::{ClassSet, Crossing, Fingerprint, Matching, Mitigation, Selector, Time};
+use floodwall_account::Account;
+use floodwall_model::{ClassLimit, ClassSet, Epoch, Fingerprint, Limit, Matching, Selector, Time, Volume};
 use itertools::Itertools;
 
-use crate::policy::is_fresh;
+use crate::policy::{FRESH_MS, is_fresh};
 use crate::verdict::obstacle;
-use crate::{Command, Context, Decider, Measure, Rule};
+use crate::{Command, Context, Decider, Order, Rule};
 
 /// A flood inherits from an order this long before that ends.
 const AHEAD_MS: i64 = 1000;
@@ -24,10 +27,17 @@ impl Decider {
             if obstacle(plan, target).or(ledger.operators_obstacle(target, now)).is_some() {
                 return None;
             }
-            let proved = watch.last_crossing.as_ref().filter(|it| is_fresh(it.arrived_at, now)).map(heaviest);
+            let exposed = exposed(rule, by);
+            let proved =
+                watch.last_crossing.as_ref().filter(|it| is_fresh(it.arrived_at, now)).and_then(|it| {
+                    let traffic =
+                        it.traffic.iter().filter(|(class, _)| (it.limit.classes & exposed).contains(*class));
+                    heaviest(traffic.map(|&(class, volume)| (class.into(), volume)).collect(), it.limit.limit)
+                });
             let dropped =
                 watch.standing.dropped_flood.filter(|(epoch, _)| is_fresh(Time::start_of(*epoch), now));
-            let mut matching = inherited(rule, proved.or(dropped.map(|(_, classes)| classes))?, by)?;
+            let mut matching =
+                inherited(rule, proved.or(dropped.map(|(_, classes)| classes & exposed))?, by)?;
             matching
                 .fingerprint
                 .take_if(|_| plan.customers.row_around(target).is_some_and(|row| row.by_protocol));
@@ -37,30 +47,65 @@ impl Decider {
     }
 }
 
-/// The fewest classes that leave a crossing's traffic under its limit.
-fn heaviest(crossing: &Crossing) -> ClassSet {
-    let (limit, mut classes) = (crossing.limit, ClassSet::NONE);
-    let traffic = crossing.traffic.iter().filter(|(class, _)| limit.classes.contains(*class));
-    let mut left = traffic.clone().map(|(_, volume)| *volume).sum();
-    for (class, volume) in traffic.sorted_by_key(|(_, volume)| Reverse(limit.limit.load(*volume).to_bits())) {
-        if limit.limit.load(left) >= 1.0 {
-            (classes, left) = (classes | (*class).into(), left.less(*volume));
+/// The selectors of the orders that answer a flood, of those that end `by` some time and of those that stay.
+fn ending_and_staying(rule: &Rule, by: Time) -> [Vec<Selector>; 2] {
+    let (ending, staying): (Vec<_>, _) =
+        rule.orders.iter().cloned().partition(|it| it.until.is_some_and(|until| until <= by));
+    [ending, staying].map(|orders| {
+        let matches = Order::at_edges(&orders).into_iter().flat_map(|it| it.matches);
+        let answers = matches
+            .filter(|it| it.action.is_none_or(|its| its.allowed_bps() <= rule.filter.action.allowed_bps()));
+        answers.map(|it| it.selector).collect()
+    })
+}
+
+/// The classes in which a rule has no match left `by` some time.
+fn exposed(rule: &Rule, by: Time) -> ClassSet {
+    let [_, staying] = ending_and_staying(rule, by);
+    ClassSet::ALL.without(staying.iter().fold(rule.filter.classes.as_matched(), |all, it| all | it.classes()))
+}
+
+/// A recent second whose drops alone were over a limit that someone chose, and its flooded classes that only the next orders to end
+/// can have stopped. Counters are not sampled, so they need no test of chance. A second that has been read comes first, since the
+/// export may tell the classes in a counter apart.
+pub(crate) fn dropped_flood(
+    account: &Account,
+    rule: &Rule,
+    Context { plan, now, .. }: Context<'_>,
+) -> Option<(Epoch, ClassSet)> {
+    let next =
+        rule.orders.iter().filter_map(|it| it.until).min().filter(|it| it.ms_since(now) <= FRESH_MS)?;
+    let (target, classes) = (rule.target(), exposed(rule, next.max(now.plus_ms(AHEAD_MS))));
+    let limit = plan.customers.row_around(target)?.chosen_limit(target);
+    // It must still be fresh when the decider asks, up to a second from now.
+    let floods = (now.plus_ms(-FRESH_MS).epoch() + 2..=now.epoch()).filter_map(|epoch| {
+        let second = account.second(target, epoch);
+        let load =
+            second.load(&[ClassLimit { classes, limit }])?.least.min(limit.load(second.dropping().least));
+        let flooded = (load >= 1.0).then(|| heaviest(second.hit_parts(classes), limit))??;
+        Some((second.is_read(), (epoch, flooded)))
+    });
+    floods.max_by_key(|(is_read, _)| *is_read).map(|(_, flood)| flood)
+}
+
+/// The classes of the fewest parts that leave the rest under a limit. `None` if all of them are under it together.
+fn heaviest(parts: Vec<(ClassSet, Volume)>, limit: Limit) -> Option<ClassSet> {
+    let (mut classes, mut left) = (ClassSet::NONE, parts.iter().map(|(_, volume)| *volume).sum());
+    for (part, volume) in
+        parts.into_iter().sorted_by_key(|(_, volume)| Reverse(limit.load(*volume).to_bits()))
+    {
+        if limit.load(left) >= 1.0 {
+            (classes, left) = (classes | part, left.less(volume));
         }
     }
-    classes
+    Some(classes).filter(|it| !it.is_empty())
 }
 
 /// A rule's automatic matches with what its orders that end `by` some time stop of these classes, if that is more.
 fn inherited(rule: &Rule, flooded: ClassSet, by: Time) -> Option<Matching> {
-    let (own, action) = (rule.filter.matching(), rule.filter.action);
-    let ending = rule.orders.iter().filter(|order| order.until.is_some_and(|until| until <= by));
-    let stopped = ending.flat_map(|order| {
-        Selector::for_classes(flooded.as_matched()).filter_map(move |flood| match order.measure {
-            Measure::Match { selector, action: its } => {
-                selector.and(flood).filter(|_| its.unwrap_or(action).allowed_bps() <= action.allowed_bps())
-            }
-            Measure::Step { step, .. } => (step == Mitigation::Blackhole).then_some(flood),
-        })
+    let (own, [ending, _]) = (rule.filter.matching(), ending_and_staying(rule, by));
+    let stopped = ending.into_iter().flat_map(|order| {
+        Selector::for_classes(flooded.as_matched()).filter_map(move |flood| order.and(flood))
     });
     let selectors = stopped.filter(|new| !own.selectors().any(|old| old.holds(*new))).unique().collect_vec();
     let classes = selectors.iter().map(|it| it.classes()).reduce(|all, more| all | more)?;

@@ -14,14 +14,14 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwall_account::{Account, DUE_SECONDS, KEPT_SECONDS, Second, Terms, Verdict};
-use floodwall_model::{ClassLimit, ClassSet, Epoch, Instant, Limit, Mitigation, RuleId, Volume};
+use floodwall_account::{Account, DUE_SECONDS, KEPT_SECONDS, Terms, Verdict};
+use floodwall_model::{ClassSet, Epoch, Instant, Limit, Mitigation, RuleId, Volume};
 use ipnet::IpNet;
 use rangemap::RangeSet;
 
 use super::{Held, misses};
 use crate::ledger::HOLD_SECONDS;
-use crate::{Context, Rule, escalation};
+use crate::{Context, Rule, escalation, expiry};
 
 /// The long hold is this many times a rule's hold. It doubles with each look, up to the longest.
 const LONG_HOLD_FACTOR: u32 = 30;
@@ -32,8 +32,6 @@ const LIFTED_BLIND_SECONDS: Epoch = 140;
 const PROMPT_SECONDS: Epoch = 2;
 /// How often a flood's size is compared with its row's steps.
 const SIZE_EVERY: Duration = Duration::from_millis(400);
-/// A class with this share of a flood is one of its vectors.
-const VECTOR_SHARE: f64 = 0.15;
 
 /// What a rule's recent seconds call for.
 #[derive(Debug, Default)]
@@ -60,7 +58,7 @@ pub(crate) struct Standing {
     pub(crate) dropped: Volume,
     /// The traffic seen in the newest second that has been read.
     pub(crate) seen: Volume,
-    /// The last second in which the drops alone were a flood, and the classes that carried it.
+    /// A recent second in which the drops alone were a flood, and its classes that only the next orders to end can have stopped.
     pub(crate) dropped_flood: Option<(Epoch, ClassSet)>,
 }
 
@@ -92,16 +90,6 @@ pub(super) struct Count {
     seen: (Epoch, Volume),
     /// When its size was last judged, for which version of the rule, and the result.
     step: (Instant, u64, Option<(Mitigation, Volume)>),
-}
-
-/// The classes that carry a second's flood, if its drops alone are over a limit that someone chose. Counters are not sampled,
-/// so they need no test of chance.
-fn dropped_flood(second: &Second, target: IpNet, context: Context<'_>) -> Option<ClassSet> {
-    let limit = context.plan.customers.row_around(target)?.chosen_limit(target);
-    let load = second.load(&[ClassLimit { classes: ClassSet::ALL, limit }])?.least;
-    let heavy = second.vectors().into_iter().filter(|(_, volume)| limit.load(*volume) >= load * VECTOR_SHARE);
-    (load.min(limit.load(second.dropping().least)) >= 1.0)
-        .then(|| ClassSet::from_iter(heavy.map(|(class, _)| class)) | second.counted_together())
 }
 
 fn set(seconds: &mut RangeSet<Epoch>, epoch: Epoch, is_in: bool) {
@@ -262,10 +250,7 @@ impl Count {
             peak: self.peak,
             dropped: account.dropped(target, rule.id()),
             seen: self.seen.1,
-            dropped_flood: (!rule.orders.is_empty())
-                .then(|| dropped_flood(&account.second(target, self.floor), target, context))
-                .flatten()
-                .map(|classes| (self.floor, classes)),
+            dropped_flood: expiry::dropped_flood(account, rule, context),
         }
     }
 

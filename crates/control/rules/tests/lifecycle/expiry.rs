@@ -2,16 +2,96 @@
 
 use floodwall_model::{Class, ClassSet};
 use floodwall_rules::{Block, Command, Measure, Origin};
+use itertools::iproduct;
 
+use crate::fingerprints::fingerprinted;
 use crate::quiet::assert_goes_on_time;
 use crate::rig::*;
 
-fn ordered_for_twenty_seconds(texts: &[&str]) -> Rig {
-    let (mut rig, block) = (Rig::new(), Block::new(net(VICTIM), ClassSet::NONE, None, "bob"));
+fn order(rig: &mut Rig, texts: &[&str], lasts_seconds: Option<u32>) {
+    let block = Block::new(net(VICTIM), ClassSet::NONE, None, "bob");
     let measures =
         texts.iter().map(|it| Measure::Match { selector: it.parse().unwrap(), action: None }).collect();
-    rig.apply(Command::Block(Block { measures, lasts_seconds: Some(20), ..block })).unwrap();
+    rig.apply(Command::Block(Block { measures, lasts_seconds, ..block })).unwrap();
+}
+
+fn ordered_for_twenty_seconds(texts: &[&str]) -> Rig {
+    let mut rig = Rig::new();
+    order(&mut rig, texts, Some(20));
     rig
+}
+
+/// The routers export this, and one counter has all of it.
+fn seen_and_dropped(seen: &[(Class, u64)]) -> Second {
+    Second::seen(seen).dropped([Some(seen.iter().map(|(_, count)| count).sum()), Some(0)])
+}
+
+#[test]
+fn an_order_ends_on_time_beside_a_match_that_stops_the_flood() {
+    let hidden = Second::quiet().dropped([Some(5 * LIMIT), Some(0)]);
+    let seconds = [hidden, seen_and_dropped(&[(Class::Udp, 5 * LIMIT)])];
+    let orders = [&["udp dst-port 4500"][..], &["tcp dst-port 22"], &["tcp", "udp", "icmp"]];
+    for (second, texts, is_automatic, is_proved) in iproduct!(&seconds, orders, [true, false], [true, false])
+    {
+        let mut rig = if is_automatic { fingerprinted() } else { Rig::new() };
+        if !is_automatic {
+            order(&mut rig, &["udp length 90"], None);
+        }
+        order(&mut rig, texts, Some(20));
+        rig.pass(18, second);
+        if is_proved && rig.rule(VICTIM).matched().classes.contains(Class::Udp) {
+            rig.flood(VICTIM, Class::Udp);
+        }
+        rig.pass(3, second);
+        assert_eq!(rig.matches(VICTIM), ["udp length 90"], "after {texts:?}");
+    }
+}
+
+#[test]
+fn a_second_flood_of_another_protocol_keeps_its_part_of_an_order() {
+    let counted =
+        Second { counted_as: Some(Class::Icmp), ..Second::quiet().dropped([Some(2 * LIMIT), Some(0)]) };
+    let exported = seen_and_dropped(&[(Class::Udp, 50 * LIMIT), (Class::Icmp, 2 * LIMIT)]);
+    for second in [counted, exported] {
+        let mut rig = fingerprinted();
+        order(&mut rig, &["tcp", "udp", "icmp"], Some(20));
+        rig.pass(21, &second);
+        assert_eq!(rig.matches(VICTIM), ["icmp", "udp length 90"]);
+    }
+}
+
+#[test]
+fn the_export_says_which_protocol_of_a_shared_counter_is_flooded() {
+    let mut rig = ordered_for_twenty_seconds(&["tcp", "icmp"]);
+    let seen = Second::seen(&[(Class::Icmp, 97 * LIMIT), (Class::Tcp, LIMIT / 2)]);
+    rig.pass(21, &seen.dropped([Some(100 * LIMIT), Some(0)]));
+    assert_eq!(rig.matches(VICTIM), ["icmp"]);
+}
+
+#[test]
+fn a_hidden_flood_that_only_ending_orders_can_have_dropped_keeps_them() {
+    let texts = ["tcp dst-port 22", "udp dst-port 9999"];
+    let mut rig = ordered_for_twenty_seconds(&texts);
+    rig.pass(21, &Second::quiet().dropped([Some(2 * LIMIT), Some(0)]));
+    assert_eq!(rig.matches(VICTIM), texts);
+}
+
+#[test]
+#[should_panic(expected = "the flood has no filter")]
+fn known_issue_an_order_leaves_no_gap_at_an_edge_that_neither_exports_nor_counts() {
+    let mut rig = ordered_for_twenty_seconds(&["udp src-port 123"]);
+    rig.pass(21, &Second { uncounted: true, ..Second::quiet() });
+    assert_eq!(rig.targets(), [VICTIM], "the flood has no filter");
+}
+
+#[test]
+#[should_panic(expected = "the second flood has no match")]
+fn known_issue_an_order_leaves_no_gap_for_a_second_flood_of_one_protocol() {
+    let mut rig = fingerprinted();
+    order(&mut rig, &["udp length 1400"], Some(20));
+    rig.pass(10, &seen_and_dropped(&[(Class::Udp, 2 * LIMIT)]));
+    rig.pass(11, &seen_and_dropped(&[(Class::Udp, 4 * LIMIT)]));
+    assert_eq!(rig.matches(VICTIM).len(), 2, "the second flood has no match");
 }
 
 #[test]

@@ -25,7 +25,7 @@ fn refit(rig: &Rig, generation: u32, text: &str) -> Crossing {
     Crossing { traffic: Vec::new(), matched: udp, classes: udp, ..proof(rig, generation, text) }
 }
 
-fn fingerprinted() -> Rig {
+pub(crate) fn fingerprinted() -> Rig {
     let mut rig = Rig::new();
     rig.hear(proof(&rig, 1, "udp length 90"));
     rig.lead();
