@@ -81,7 +81,9 @@ impl Handle {
     ) -> Option<usize> {
         let (mut installed, now, instant) = (self.installed(), self.clock.now(), self.clock.instant());
         let poller = if installed.binding.settings.device().is_none() { Poller::Edge } else { poller };
-        let source = installed.pollers.handle_post((of, poller), instant)?;
+        let drops = Vec::from_iter(drops);
+        let has_drops = drops.iter().any(|(_, dropped)| *dropped != Volume::ZERO);
+        let source = installed.pollers.handle_post((of, poller), has_drops, instant)?;
         let known = drops.into_iter().filter(|&(posted, dropped)| {
             let counters = installed.counters_for(of, posted).into_iter();
             counters
