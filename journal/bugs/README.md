@@ -190,6 +190,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [An operator's narrow rule kept a flood's protocol for good](operators-rule-keeps-flood.md)
 - [An operator's rule shed a flood's protocol in mid-flood](operators-rule-sheds-a-flood.md)
 - [An order that ran out in mid-flood left a gap](order-expired-in-mid-flood.md)
+- [An expired order stayed for another match's flood](expired-order-stayed.md)
 - [A customer's own inner row holds a wide rule for ever](own-inner-row-holds-a-rule.md)
 - [A pulse during a cut was forgotten when the site returned](pulse-in-a-cut-is-forgotten.md)
 - [What a collector saw in a cut is judged by its routers' peaks](pulses-in-a-cut-are-judged-roughly.md)
@@ -203,6 +204,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [An unrelated flow cache held alerts, and rules that were committed late](routers-of-a-flood-without-a-rule.md)
 - [A row's move restarted its rules' counts](row-move-restarts-count.md)
 - [Several pollers were taken for one](several-pollers-shared-one-meter.md)
+- [A live poller that posted less held its rule](fewer-posts-held-a-rule.md)
 - [A flood that ended as its filter went in left every edge with a share of nothing](short-flood-showed-no-shares.md)
 - [Counters posted every 1.3 s blackholed a flood under the size](slow-counter-loop.md)
 - [A flood split between two kinds of edge lost its rule](split-flood-looks-quiet.md)
