@@ -32,6 +32,7 @@ the sketch. The files follow the data's path.
 - [True time between nodes](true-time.md)
 - [Counting a router once when it exports to two collectors](dual-export.md)
 - [Exports that are copies only in part](unequal-copies.md)
+- [Flows that all end far behind their headers](flows-far-behind.md)
 - [Declared routers, and the copies that no record shows](declared-routers.md)
 - [Copies of an export under faults](copies-under-faults.md)
 - [The collector's cost for each record](counting.md)

@@ -28,6 +28,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [IPFIX uptimes with no boot time, or an outdated one, were misplaced](uptimes-without-a-boot-time.md)
 - [Flows in whole seconds were squeezed](whole-second-flows-squeezed.md)
 - [Flows that ended over ten minutes ago counted in the present](old-flows-counted-now.md)
+- [Flow times an hour behind the headers hid every flood](flow-clock-behind-hid-floods.md)
+- [Flows that ended over a day ago blocked a quarter of a limit](flows-over-a-day-old.md)
 - [A window gave a precision of 0 while its traffic was a second off](precision-left-out-the-clock.md)
 
 ## sFlow turns and stalls
@@ -82,6 +84,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A sparser NetFlow v5 rate got cached flows blocked](v5-rate-change-and-cached-flows.md)
 - [A NetFlow v5 router with several sampling rates hid floods for good](v5-samplers-taken-for-changes.md)
 - [A returning collector blocked by its old sampling rate](returning-collectors-old-rate.md)
+- [A collector that a router could not reach blocked by its old sampling rate](cut-off-collectors-old-rate.md)
 - [An expanded sFlow sample that left the device counted](expanded-sample-leaving-the-device.md)
 
 ## Copies of one router's export
@@ -98,6 +101,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A restarted replica forgot which exports were copies](restarted-replica-forgot-copies.md)
 - [Two copies at one collector counted twice](two-copies-at-one-collector.md)
 - [A flood that only one of two exports had was missed](flood-in-the-fuller-copy.md)
+- [The lesser copy stood for a fuller one that had fallen silent](fuller-copy-falls-silent.md)
 - [When copies began to differ, their past counted twice](parted-copies-doubled-their-past.md)
 - [An sFlow copy with another agent address counted twice](copy-with-another-agent-address.md)
 - [Copies that left at different moments counted twice](copies-sent-at-other-moments.md)

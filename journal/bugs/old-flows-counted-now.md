@@ -6,6 +6,6 @@
 
 **Cause.** Such an end was believed only among younger flows. Otherwise the flow got its datagram's time, and stayed evidence.
 
-**Fix.** An end is believed for up to a day, since the gap from a flow's end to its header is export lag. A router whose flow clock is hours behind its headers sends the same bytes, and now starts no block.
+**Fix.** Such flows [keep their distances](../flows-far-behind.md), and their windows are partial. The first fix believed their ends, which [hid floods](flow-clock-behind-hid-floods.md).
 
-**Test.** `flows_that_all_ended_an_hour_ago_keep_their_times` in `crates/collect/exporters/tests/routers/lag.rs`, and `regressions/exports/old_flows_count_now_and_block.py`.
+**Test.** `bursts_of_them_keep_their_rate_and_are_in_no_complete_window` in `crates/collect/exporters/tests/routers/behind.rs`, and `regressions/exports/old_flows_count_now_and_block.py`.

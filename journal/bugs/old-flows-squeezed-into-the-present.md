@@ -8,4 +8,4 @@
 
 **Test.** `flows_that_ended_long_ago_are_not_squeezed_into_the_present` in `crates/collect/exporters/tests/routers/stamps.rs`.
 
-**Left.** A router none of whose flows is under ten minutes old still has them put at their arrival, since that is also what a wrong boot time looks like.
+A router none of whose flows is under ten minutes old is [another case](../flows-far-behind.md), since that is also what a wrong boot time looks like.

@@ -87,6 +87,8 @@ pub enum Message {
     },
     /// How long ago the sender was last in touch with these enforcers. The first on a connection names all that it has met.
     EdgesMet(Vec<(floodwall_model::NodeName, std::time::Duration)>),
+    /// The named collector's new roster, which a replica passes on to the others.
+    PassedRoster(floodwall_model::NodeName, bytes::Bytes),
 
     /// A controller with no leader asks a replica for the vetoes after this version of the rule set.
     WantVetoes(u64),
@@ -128,7 +130,7 @@ impl Message {
             Self::LookoutAlarm(..) => (from, to) == (Collector, Aggregator),
             Self::LookoutWatch(..) => (from, to) == (Aggregator, Collector),
             Self::Roster(_) => matches!((from, to), (Collector, Aggregator)),
-            Self::Rosters { .. } => matches!((from, to), (Aggregator, Collector)),
+            Self::Rosters { .. } | Self::PassedRoster(..) => matches!((from, to), (Aggregator, Collector)),
 
             Self::Replica(_) | Self::Minutes(_) => (from, to) == (Aggregator, Aggregator),
 

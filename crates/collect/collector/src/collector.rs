@@ -125,6 +125,10 @@ impl Collector {
         }
     }
 
+    pub(crate) fn forget_missed_rates(&mut self, other: &Roster, sent_at: Time) {
+        self.intake.exporters.forget_missed_rates(other, sent_at);
+    }
+
     pub(crate) fn forwarder(&mut self) -> &mut Forwarder {
         &mut self.forwarder
     }

@@ -180,6 +180,9 @@ impl<S: Socket> Driver<S> {
                     Input::Message(peer, Message::Rosters { own, others }) => {
                         self.keepers.handle_roster(peer.name, &own, &others, &mut self.collector);
                     }
+                    Input::Message(_, Message::PassedRoster(of, copy)) => {
+                        self.keepers.handle_passed(of, &copy, &mut self.collector);
+                    }
                     Input::Message(..) => {}
                 },
                 written = self.saver.written() => if let Err(error) = written {
@@ -241,7 +244,7 @@ impl<S: Socket> Driver<S> {
         self.saver.handle_tick(&self.collector, &mut self.outbox, now);
         if now.instant >= self.next_report {
             self.next_report = now.instant + BETWEEN_REPORTS;
-            self.keepers.update(self.collector.exporters().roster(), now.time, net);
+            self.keepers.update(&mut self.collector, now.time, net);
             net.broadcast_role(Role::Aggregator, &Message::Awaited(self.collector.exporters().awaited()));
             self.metrics.report(self.collector.exporters(), self.outbox.stats());
         }

@@ -4,6 +4,8 @@
 //! its windows as complete. So each replica gives its copy back when the collector connects. Only then is it sent a new
 //! one, so that a collector which has forgotten a router cannot make the replica forget it too.
 //! A copy says when it was sent, since that of a replica which was away can be older than the disk.
+//!
+//! Replicas also pass on the other collectors' new rosters, which show a change of rate at a router that is not heard here.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +21,8 @@ pub(crate) struct Keepers {
     roster: Roster,
     /// The replicas that have given their copies back, and whether each has been sent `roster` since.
     has_roster: BTreeMap<NodeName, bool>,
+    /// The newest roster that has been passed on of each other collector, and when that sent it.
+    others: BTreeMap<NodeName, (Roster, Time)>,
 }
 
 impl Keepers {
@@ -39,8 +43,20 @@ impl Keepers {
         }
     }
 
-    pub(crate) fn update(&mut self, roster: Roster, now: Time, net: &Net) {
+    pub(crate) fn handle_passed(&mut self, of: NodeName, copy: &[u8], collector: &mut Collector) {
+        if let Ok((other, Some(sent_at))) = postcard::from_bytes::<(Roster, Option<Time>)>(copy)
+            && self.others.get(&of).is_none_or(|(_, known_at)| *known_at < sent_at)
+        {
+            collector.forget_missed_rates(&other, sent_at);
+            self.others.insert(of, (other, sent_at));
+        }
+    }
+
+    pub(crate) fn update(&mut self, collector: &mut Collector, now: Time, net: &Net) {
+        let roster = collector.exporters().roster();
         if roster != self.roster {
+            // A router may only now have been found silent.
+            self.others.values().for_each(|(other, sent_at)| collector.forget_missed_rates(other, *sent_at));
             self.roster = roster;
             self.has_roster.values_mut().for_each(|has_roster| *has_roster = false);
         }

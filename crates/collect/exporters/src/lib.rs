@@ -5,6 +5,7 @@
 //! exporter's health. [`Exporters`] is the way in.
 
 mod agents;
+mod behind;
 mod boot;
 mod clock;
 mod duplicates;

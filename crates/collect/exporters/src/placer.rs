@@ -13,8 +13,8 @@ use crate::span::{Ms, SECOND, Span};
 /// What the error of an offset may amount to.
 pub(crate) const TOLERANCE: Ms = 25;
 
-/// A flow that ended up to this long ago has only waited in the cache.
-const OLDEST: Ms = 86_400 * SECOND;
+/// Among flows with good times, one that ended up to this long ago has only waited in the cache.
+pub(crate) const OLDEST: Ms = 86_400 * SECOND;
 /// So much doubt is no slack, since the detector itself rounds every time to a slice of this length.
 pub(crate) const GRAIN: Ms = SLICE_MS;
 /// A time in whole seconds stands for the middle of its second.
@@ -118,6 +118,8 @@ pub(crate) struct Placer {
     pub(crate) kind: Kind,
     pub(crate) main: Scale,
     pub(crate) other: Option<Scale>,
+    /// It has flows that end before this, relative to the main clock's header, and [`crate::behind`] gave them this scale.
+    pub(crate) behind: Option<(Ms, Option<Scale>)>,
     pub(crate) sent: Span,
     pub(crate) arrived: Ms,
     /// The main clock's reading, if it is finer than a second.
@@ -192,6 +194,14 @@ impl Placer {
         let Some(Scale { header, lateness, latest, fence, has_stepped, .. }) = scale else {
             return self.ending_now(Self::length_of(times), times != FlowTimes::AtExport, self.is_astray());
         };
+        let behind = self.behind.filter(|(before, _)| kind == Some(self.kind) && flow.to < *before);
+        let (header, fence) = match behind.as_ref().filter(|_| !has_stepped) {
+            Some((_, None)) => return self.ending_now(flow.to - flow.from, true, self.is_astray()),
+            Some((_, Some(own))) if self.is_believable(own.header + flow.to, own.latest.min(*latest)) => {
+                (&own.header, &own.fence)
+            }
+            _ => (header, fence),
+        };
         let (from, to) = (header + flow.from, header + flow.to);
         // A flow that began before a step back can seem to end before its start.
         let is_old = !has_stepped && (self.sent.to - OLDEST..self.sent.to).contains(&to);
@@ -204,7 +214,7 @@ impl Placer {
         Placed {
             span: Span { from: from + middle, to: to + middle },
             fence: *fence,
-            is_untimed: self.is_other_estimated && kind != Some(self.kind),
+            is_untimed: behind.is_some() || (self.is_other_estimated && kind != Some(self.kind)),
             is_astray: false,
             slack: Some(slack),
             sooner: 0,

@@ -7,9 +7,10 @@ use std::cmp::Reverse;
 
 use floodwall_flow::{Datagram, FlowTimes, Header};
 
+use crate::behind::Behind;
 use crate::boot::Boot;
-use crate::clock::{Arrival, Clock, HEAVY, STEADY, Scale, Slews, Stamp};
-use crate::placer::{Dating, Kind, Placer, TOLERANCE};
+use crate::clock::{Arrival, BELIEVABLE, Clock, HEAVY, STEADY, Scale, Slews, Stamp};
+use crate::placer::{Dating, Kind, OLDEST, Placer, TOLERANCE};
 use crate::queue::Taken;
 use crate::rounding::Rounding;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -59,6 +60,7 @@ pub(crate) struct Timeline {
     /// How many flows have come. The first can end on a whole second by chance.
     flows_seen: usize,
     boot: Boot,
+    behind: Option<Box<Behind>>,
     rounding: Rounding,
     /// It has stamped flows with uptimes that no clock dates.
     has_undated: bool,
@@ -83,6 +85,7 @@ impl Timeline {
             fine_stamps: false,
             flows_seen: 0,
             boot: Boot::UNKNOWN,
+            behind: None,
             rounding: Rounding::default(),
             has_undated: false,
             misplaced: None,
@@ -308,6 +311,7 @@ impl Timeline {
         let dating = Dating::of(datagram, &self.boot, &self.rounding);
         let uptime =
             dating.latest_undated(&datagram.records).map(|end| self.estimate_uptime(end, arrived, lag));
+        let behind = self.place_behind(datagram, dating, arrived);
         let fine_reading = self.is_fine().then_some(reading);
         let other = self.other.as_mut().filter(|_| self.uses_other);
         Placer {
@@ -318,12 +322,30 @@ impl Timeline {
             other: other
                 .map(|other| other.clock.place(other.reading(header), arrived, lag))
                 .or(uptime.map(|_| Scale::fenced(arrived, self.boot.fence))),
+            behind,
             sent,
             arrived,
             reading: fine_reading,
             taken: Taken::within(sent),
             fine_stamps: self.fine_stamps || self.flows_seen <= 2,
         }
+    }
+
+    /// See [`Placer::behind`]. A datagram's first and last flows speak for the rest.
+    #[inline]
+    fn place_behind(
+        &mut self,
+        datagram: &Datagram,
+        dating: Dating,
+        arrived: Ms,
+    ) -> Option<(Ms, Option<Scale>)> {
+        let (records, kind) = (&datagram.records, self.main.kind);
+        let before = if self.main.clock.stamps_well(arrived) { -OLDEST } else { BELIEVABLE.from };
+        dating.ends(kind, [records.first()?, records.last()?]).find(|end| *end < before)?;
+        let latest = dating.ends(kind, records).filter(|end| *end < before).max()?;
+        let header = self.main.reading(&datagram.header);
+        let behind = self.behind.get_or_insert_with(|| Box::new(Behind::new(header + latest, arrived)));
+        Some((before, behind.scale(header, latest, arrived)))
     }
 
     fn estimate_uptime(&mut self, latest_end: u32, arrived: Ms, lag: Ms) -> u32 {
@@ -336,6 +358,7 @@ impl Timeline {
     #[inline]
     pub(crate) fn fill(&mut self, moment: Ms) {
         self.boot.filled = self.boot.filled.max(moment);
+        self.behind.iter_mut().for_each(|behind| behind.fill(self.boot.filled));
         self.main.clock.fill(moment);
         self.other.iter_mut().filter(|_| self.uses_other).for_each(|other| other.clock.fill(moment));
     }

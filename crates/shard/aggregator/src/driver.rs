@@ -262,7 +262,7 @@ impl Driver {
         match input {
             Input::Message(peer, Message::Alarm(alarm)) => self.replica.handle_alarm(&peer.name, &alarm, now),
             Input::Up(peer) if peer.role == Role::Collector => self.handle_collector_up(peer.name),
-            Input::Message(peer, Message::Roster(roster)) => _ = self.rosters.insert(peer.name, roster),
+            Input::Message(peer, Message::Roster(roster)) => self.handle_roster(peer.name, roster),
             Input::Message(peer, Message::LookoutAlarm(lookout, alarm)) => {
                 self.replica.handle_lookout_alarm(&peer.name, lookout, &alarm, now);
             }
@@ -295,6 +295,14 @@ impl Driver {
             Input::Rules(rules, Some(changes)) => self.replica.handle_rule_changes(rules.version, &changes),
             Input::Up(_) | Input::Message(..) => {}
         }
+    }
+
+    fn handle_roster(&mut self, collector: NodeName, roster: Bytes) {
+        let passed = Message::PassedRoster(collector.clone(), roster.clone());
+        for other in self.rosters.keys().filter(|other| **other != collector) {
+            self.uplink.env.net.send(other, &passed);
+        }
+        self.rosters.insert(collector, roster);
     }
 
     fn handle_collector_up(&mut self, collector: NodeName) {

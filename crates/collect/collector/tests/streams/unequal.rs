@@ -58,6 +58,17 @@ async fn when_the_counted_copy_begins_to_leave_records_out_the_other_takes_over(
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_lesser_copy_does_not_stand_for_a_fuller_one_that_falls_silent() {
+    for whole in [V5, Sflow].map(|format| Export::new(format, 0..END)) {
+        let fuller = Export { during: 500..10_000, ..whole.second() };
+        let exports = [Export { omits: Some((0, 0..1)), ..whole }, fuller];
+        let mut rig = Rig::start(&exports, 75).await;
+        rig.run_until(END).await;
+        assert_eq!(wrong_windows(&mut rig).await, [], "{exports:#?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn copies_that_each_have_records_of_their_own_leave_windows_partial() {
     for whole in FORMATS.map(|format| Export::new(format, 0..END)) {
         let second = Export { omits: Some((0, 1..2)), ..whole.second() };

@@ -663,6 +663,11 @@ impl Clock {
         }
     }
 
+    /// Whether it has lately stamped flows believably.
+    pub(crate) fn stamps_well(&self, now: Ms) -> bool {
+        self.front.as_ref().is_some_and(|front| now - front.arrived < HABIT)
+    }
+
     pub(crate) fn slews(&self) -> &Slews {
         &self.placement.slews
     }

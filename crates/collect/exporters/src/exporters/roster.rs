@@ -51,8 +51,7 @@ impl Exporters {
         let mut roster = Roster { rates: self.decoder.rate_digests(), ..Roster::default() };
         for (&name, exporter) in self.exporters.iter().filter(|(_, exporter)| !exporter.has_left) {
             let (lag, last_heard) = (exporter.seen_lag(), Time(exporter.last_heard + self.windows.shift()));
-            let is_silent = self.now - exporter.last_heard > WARM_UP
-                && exporter.awaited().all(|stream| stream.is_silent(self.now));
+            let is_silent = self.has_fallen_silent(exporter);
             roster.names.insert(name);
             let is_busy = exporter.streams.values().any(|stream| stream.queue.is_busy());
             roster.busy.extend((is_busy || exporter.expected_since.is_some()).then_some(name));
@@ -76,6 +75,11 @@ impl Exporters {
             is_heard && !roster.silent_since.contains_key(name)
         });
         roster
+    }
+
+    fn has_fallen_silent(&self, exporter: &Exporter) -> bool {
+        self.now - exporter.last_heard > WARM_UP
+            && exporter.awaited().all(|stream| stream.is_silent(self.now))
     }
 
     /// Keeps windows open until [`Self::recollect`] is called, or for a minute. A collector's own disk may be empty or old,
@@ -111,6 +115,20 @@ impl Exporters {
         let misled = self.decoder.contradict_rates(&other.domain_rates);
         if !misled.is_empty() {
             self.handle_released(misled);
+        }
+    }
+
+    /// Forgets the rates of each router that has fallen silent here, if another collector has since heard it with others.
+    pub fn forget_missed_rates(&mut self, other: &Roster, sent_at: Time) {
+        for &(domain @ (name, ..), _) in self.decoder.domain_rates().difference(&other.domain_rates) {
+            let has_missed = self.exporters.get(&name).is_some_and(|it| {
+                it.is_heard()
+                    && self.has_fallen_silent(it)
+                    && Time(it.last_heard + self.windows.shift()) < sent_at
+            });
+            if has_missed && other.domain_rates.range((domain, 0)..=(domain, u64::MAX)).next().is_some() {
+                self.decoder.forget_rates(name);
+            }
         }
     }
 

@@ -7,6 +7,7 @@ use super::batch::{Batch, Extent, packets};
 use super::{Context, Stream};
 use crate::clock::{EXACT, STEADY};
 use crate::gaps::Reason;
+use crate::lags::LONGEST_LAG;
 use crate::placer::Placer;
 use crate::queue::{Heard, Taken};
 use crate::span::{Ms, SECOND, Span};
@@ -187,6 +188,10 @@ impl Stream {
         if any_unbounded {
             self.unbounded_at = arrived;
             self.marks.add(Reason::TooSlow, sent, 0.0);
+        }
+        if let Some((_, Some(_))) = placer.behind {
+            let from = oldest.from.max(sent.to - LONGEST_LAG);
+            self.marks.add(Reason::TooSlow, Span { from, to: latest_end.max(arrived) }, 0.0);
         }
         self.slack.observe(blurred.map_or(0, |(_, slack)| slack), arrived);
         if let Some((span, slack)) = blurred {

@@ -169,15 +169,6 @@ fn a_moments_doubt_about_true_time_makes_only_its_own_window_partial() {
 }
 
 #[test]
-fn flows_that_all_ended_an_hour_ago_keep_their_times() {
-    for format in [Format::NetflowV5, Format::NetflowV9, Format::Ipfix] {
-        let mut rig = Rig::with(format, |router| (router.lag, router.period) = (3_600_000, 1_000));
-        assert!(!rig.run_to(3_620_000).counted.is_empty());
-        assert!(rig.counted.iter().all(|flow| flow.end < 25_000), "{format:?}");
-    }
-}
-
-#[test]
 fn a_window_states_how_far_a_whole_second_header_may_have_moved_its_flows() {
     let mut rig = Rig::with(Format::Ipfix, |router| router.period = 1_000);
     assert!(rig.run_to(20_000).precisions[&12] >= 900);

@@ -1,6 +1,7 @@
 //! Each fault that real exporters have, played against the tracker in simulated time.
 
 mod agents;
+mod behind;
 mod bursts;
 mod cache;
 mod caches;

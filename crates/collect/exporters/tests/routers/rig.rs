@@ -33,6 +33,8 @@ pub(crate) struct Router {
     /// Each header clock is rounded down to this, and each flow time to `stamp_grain`.
     pub(crate) grain: i64,
     pub(crate) stamp_grain: i64,
+    /// Its flow times are so far behind its headers.
+    pub(crate) stamps_behind: i64,
     pub(crate) period: i64,
     pub(crate) lag: i64,
     /// Each record waits up to this much longer, so that they leave out of order.
@@ -78,6 +80,7 @@ impl Router {
             drift_ppm: 0,
             grain: 1,
             stamp_grain: 1,
+            stamps_behind: 0,
             period: 20,
             lag: 0,
             disorder: 0,
@@ -136,7 +139,8 @@ impl Router {
         let [start, end] = [now - self.flow_ms, now].map(|time| {
             time + self.stamps[self.stamps.partition_point(|(from, _)| *from <= time).max(1) - 1].1
         });
-        let [start, end] = [start, end].map(|stamp| stamp - stamp.rem_euclid(self.stamp_grain));
+        let [start, end] =
+            [start, end].map(|stamp| stamp - stamp.rem_euclid(self.stamp_grain) - self.stamps_behind);
         let is_prompt = self.half_are_prompt && number.is_multiple_of(2);
         let ready = now + if is_prompt { 0 } else { noise(now, self.disorder + 1) };
         self.cache.push((

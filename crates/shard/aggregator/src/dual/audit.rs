@@ -68,14 +68,15 @@ impl Surplus {
     }
 
     /// Tries those of `ours` that are overdue among `theirs`. Nothing is held against a feed that `is_excused`.
+    /// Time runs only until our feed was last heard, since its silence does not show that the two have become equal.
     pub(super) fn update(
         &mut self,
         (ours, theirs): (&Prints, &Prints),
         (lag_ms, are_kin): (i64, bool),
         is_excused: impl Fn(Stretch) -> bool,
-        now: Instant,
+        heard_at: Instant,
     ) {
-        self.seen.take_if(|(.., found_at)| now - *found_at >= HABIT.1);
+        self.seen.take_if(|(.., found_at)| heard_at - *found_at >= HABIT.1);
         let untried = ours.recent.partition_point(|printed| printed.serial <= self.tried_through);
         let is_overdue =
             |printed: &&Printed| theirs.through.ms_since(printed.sent.to) + lag_ms.min(0) > OVERDUE_MS;
@@ -84,7 +85,7 @@ impl Surplus {
             if !is_excused(sent.cover(sent.earlier_by(lag_ms)))
                 && theirs.look_for((*sent, prints), lag_ms, are_kin) == Has::NotAll
             {
-                self.seen = Some((self.seen.map_or(sent.to, |(first, ..)| first), sent.to, now));
+                self.seen = Some((self.seen.map_or(sent.to, |(first, ..)| first), sent.to, heard_at));
             }
         }
     }

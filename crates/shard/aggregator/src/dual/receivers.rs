@@ -275,14 +275,17 @@ impl Receivers {
     }
 
     /// Whether a feed has stopped, and its router is heard through a copy or a successor. Of two routers behind one
-    /// address that stop, nothing shows which a successor is.
+    /// address that stop, nothing shows which a successor is. A copy that lacked some of its records does not stand for it.
     pub(super) fn has_moved(&self, feed: Feed) -> bool {
         let own = &self.all[&feed];
         let is_only_heir = |heir| {
             self.all.range(feed.family()).all(|(kin, _)| *kin == feed || self.successor(*kin) != Some(heir))
         };
-        self.rivals(feed).any(|(_, copy, likeness)| likeness == Likeness::Copies && copy.has_outlasted(own))
-            || self.successor(feed).is_some_and(is_only_heir)
+        self.rivals(feed)
+            .filter(|(_, copy, likeness)| *likeness == Likeness::Copies && copy.has_outlasted(own))
+            .map(|(copy, ..)| copy)
+            .chain(self.successor(feed).into_iter().filter(|heir| is_only_heir(*heir)))
+            .any(|heir| !self.has_more_than(feed, heir))
     }
 
     /// See [`floodwall_wire::dual::Shared::group`].
@@ -508,7 +511,12 @@ impl Receivers {
                         || sent.from.plus_ms(-OVERDUE_MS) < theirs.rank.0
                         || self.is_out_of_reach(feed, other)
                 };
-                surplus.update((&ours.prints, &theirs.prints), (lag, feed.kin == other.kin), is_excused, now);
+                surplus.update(
+                    (&ours.prints, &theirs.prints),
+                    (lag, feed.kin == other.kin),
+                    is_excused,
+                    ours.heard_at,
+                );
                 if self.links.are_linked(feed, other) || votes.has_found() || other_way.has_found() {
                     self.alike_through.insert((feed, other), (ours.clued_through, now));
                 }
