@@ -11,7 +11,7 @@ use std::ops::Range;
 use csv::StringRecord;
 use ipnet::IpNet;
 
-use super::edit::{filled_cells, line, line_end};
+use super::edit::{filled_cells, is_setting, line, line_end};
 use super::header::{Column, Header};
 use super::spelling::Spellings;
 use super::{Cells, Owners, RowEdits, RowKey, UNLISTED, edit_rows, is_unlisted, name_of};
@@ -134,6 +134,18 @@ impl Rows {
         self.own_rows(customer, prefix).any(|row| !self.cells(row).is_empty())
     }
 
+    /// Whether any of that is a setting for those addresses, which a note or a customer's total is not.
+    fn has_settings(&self, customer: &str, prefix: IpNet) -> bool {
+        let mut cells = self.own_rows(customer, prefix).flat_map(|row| self.cells(row));
+        cells.any(|(heading, _)| is_setting(&heading) && !is_total(&heading))
+    }
+
+    /// Whether its customer's latest comment on a row's prefix says the same as the row.
+    fn has_comment(&self, prefix: IpNet, row: &Row) -> bool {
+        let latest = self.unlisted.get(&prefix).into_iter().flatten().rfind(|it| it.customer == row.customer);
+        latest.is_some_and(|it| self.cells(it) == self.cells(row))
+    }
+
     /// A row's settings and notes.
     fn cells(&self, row: &Row) -> Cells {
         filled_cells(&self.headings, &row.record)
@@ -206,7 +218,8 @@ impl<'a> Changes<'a> {
         if comment.is_some() {
             self.count("rows that a customer loses stay in the customer file as comments, with their settings and notes");
         }
-        if let Some((_, owner)) = heir.filter(|(_, owner)| !file.has_written(owner, prefix)) {
+        let comment = comment.filter(|_| !file.has_comment(prefix, row));
+        if let Some((_, owner)) = heir.filter(|(_, owner)| !file.has_settings(owner, prefix)) {
             let live = line(&file.header, &Vec::from_iter(row.record.iter().map(String::from)));
             self.lines.extend(comment.map(|comment| (row.span.clone(), comment + file.line_end + &live)));
             let personal =

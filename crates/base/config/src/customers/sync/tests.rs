@@ -215,3 +215,24 @@ fn an_unlisted_row_stays_a_comment_behind_a_new_first_column_and_still_returns()
     assert_eq!(parse_customers(&source(&without), &LimitTable::default()).unwrap().rows().len(), 1);
     assert_eq!(sync(&without, "a,10.0.0.0/16\nb,10.0.1.0/24\n").text, shifted(file));
 }
+
+#[test]
+fn only_a_setting_of_the_new_owners_overrides_the_limit_of_a_row_that_changes_hands() {
+    for (cells, keeps_limit) in [(",,contract 17", true), (",9M,", true), ("50k,,", false)] {
+        let file = format!(
+            "customer,prefix,host_pps,customer_pps,Notes\nb,10.0.0.0/16,{cells}\na,10.0.0.53/32,2M,,dns\n"
+        );
+        let text = sync(&file, "b,10.0.0.0/16\nb,10.0.0.53/32\n").text;
+        assert_eq!(text.contains("\nb,10.0.0.53/32,2M"), keeps_limit, "{text}");
+        assert!(text.contains("# unlisted: a,10.0.0.53/32,2M,,dns"), "{text}");
+    }
+}
+
+#[test]
+fn a_row_with_only_a_note_leaves_one_comment_for_each_owner_however_often_it_changes_hands() {
+    let mut file = String::from("customer,prefix,Notes\na,10.0.0.0/16,circuit 4\n");
+    for owner in ["b", "a", "b", "a"] {
+        file = sync(&file, &format!("{owner},10.0.0.0/16\n")).text;
+    }
+    assert_eq!((file.matches("# unlisted").count(), file.matches("circuit 4").count()), (2, 3), "{file}");
+}
