@@ -13,8 +13,8 @@ use floodwall_model::{NodeName, Role, Time};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::state::Request;
-use crate::{Deed, Denial, Error, Handle};
+use crate::state::{Outcome, Request};
+use crate::{Deed, Denial, Error, Handle, Unavailable};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Commits wait during a handover, so one that fails is not repeated at once.
@@ -72,8 +72,17 @@ impl Handle {
     }
 
     /// Commits a drain that has been found safe `beside` these. It replaces any of the same target.
-    pub async fn begin_drain(&self, deed: Deed, drain: Drain, beside: &Drains) -> Result<(), Error> {
-        self.request(deed, Request::BeginDrain(drain, beside.begun)).await.map(drop)
+    /// Returns the nodes and the end that were committed, which for a repeat are the first try's.
+    pub async fn begin_drain(
+        &self,
+        deed: Deed,
+        drain: Drain,
+        beside: &Drains,
+    ) -> Result<(Vec<NodeName>, Time), Error> {
+        match self.request(deed, Request::BeginDrain(drain, beside.begun)).await? {
+            Outcome::Drained(nodes, until) => Ok((nodes, until)),
+            _ => Err(Unavailable::Rejoining.into()),
+        }
     }
 
     pub async fn end_drain(&self, deed: Deed, target: String) -> Result<(), Error> {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::access::{Access, Actor, Deed, Denial, Token};
 use crate::drains::{Drain, Drains};
-use crate::files::Draft;
+use crate::files::{Base, Draft};
 use crate::plans::{Found, Registry, Rejection, Reloaded};
 use crate::repeats::Repeats;
 
@@ -56,6 +56,8 @@ pub(crate) enum Outcome {
     Reloaded(Result<Reloaded, Rejection>),
     Denied(Denial),
     Nothing,
+    /// A drain's nodes and its end.
+    Drained(Vec<NodeName>, Time),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -223,18 +225,28 @@ impl State {
         }
     }
 
-    /// A refusal is kept too, or a try that arrives after it could still make the change.
+    /// A refusal is kept too, or a try that arrives after it could still make the change. Files for a version that has passed
+    /// can never be taken, so theirs is not, and a sync can start again under its key.
     fn answer_once(&mut self, deed: Deed, request: Request, at: Time) -> Outcome {
         let key = deed.by.key;
+        let names_version =
+            matches!(&request, Request::Reload(draft) if matches!(draft.base, Base::Version(_)));
         match key.and_then(|key| self.repeats.outcome(key)) {
             // Each try draws its own token.
             Some(Outcome::Nothing) if matches!(request, Request::AddToken(_)) => {
                 Outcome::Denied(Denial::TokenMade)
             }
+            Some(Outcome::Nothing) if matches!(&request, Request::EndDrain(target) if self.drains.in_force(at).any(|it| it.target == *target)) => {
+                Outcome::Denied(Denial::OtherDrain)
+            }
             Some(outcome) => outcome,
             None => {
                 let outcome = self.answer(deed, request, at).unwrap_or_else(Outcome::Denied);
-                key.into_iter().for_each(|key| self.repeats.note(key, &outcome, at));
+                let is_overtaken =
+                    names_version && matches!(outcome, Outcome::Reloaded(Err(Rejection::Stale(_))));
+                if let Some(key) = key.filter(|_| !is_overtaken) {
+                    self.repeats.note(key, &outcome, at);
+                }
                 outcome
             }
         }
@@ -255,7 +267,8 @@ impl State {
                 reloaded(fits.and_then(|()| self.registry.reload(*draft, &deed.by.name, at)))
             }
             Request::BeginDrain(drain, judged) => {
-                self.drains.begin(drain, judged, at).map(|()| (Outcome::Nothing, None))?
+                let begun = Outcome::Drained(drain.nodes.keys().cloned().collect(), drain.until);
+                self.drains.begin(drain, judged, at).map(|()| (begun, None))?
             }
             Request::EndDrain(target) => {
                 self.drains.end(&target);

@@ -8,7 +8,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use floodwall_controller::{Actor, Deed};
-use floodwall_model::{NodeName, Role, Time};
+use floodwall_model::{ExporterState, NodeName, Role, Time};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -96,7 +96,10 @@ pub(super) async fn begin(
     let (target, names) = resolve(&api, target).await?;
     let others = api.controller.drains();
     let Json(status) = cluster::status(State(api.clone())).await;
-    let hearing = Hearing::of(&api, &cluster::exporters(State(api.clone())).await.exporters);
+    let mut exporters = cluster::exporters(State(api.clone())).await.0.exporters;
+    // The replicas have not yet said whether a new export is a copy.
+    exporters.retain(|it| it.health.state != ExporterState::WarmingUp);
+    let hearing = Hearing::of(&api, &exporters);
     let leaving = status.nodes.iter().filter(|node| names.contains(&node.name));
     let routers = |node: &cluster::Node| match node.role {
         Role::Collector => routers_of(&api, &node.name),
@@ -116,8 +119,8 @@ pub(super) async fn begin(
     let nodes = leaving.into_iter().map(|(name, routers)| (name, routers.unwrap_or_default())).collect();
     let until = status.now.plus_ms(1000 * i64::from(expires_in_s));
     let new = floodwall_controller::Drain { target, nodes, until, by, comment };
-    let drain = Drain::from(&new);
-    api.controller.begin_drain(deed, new, &others).await?;
+    let mut drain = Drain::from(&new);
+    (drain.nodes, drain.until) = api.controller.begin_drain(deed, new, &others).await?;
     let moved = async {
         while api.controller.leader().is_none_or(|leader| names.contains(&leader)) {
             sleep(Duration::from_millis(20)).await;

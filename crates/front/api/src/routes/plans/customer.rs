@@ -95,7 +95,7 @@ pub(in crate::routes) async fn remove(
 
 async fn replace(api: Api, deed: Deed, name: String, customer: Customer) -> Result<Reloaded, Error> {
     let now = InForce::read(&api).await?;
-    let shared = api.clone();
+    let (shared, seen) = (api.clone(), now.version);
     let prepare = move || {
         let mut texts = now.with(None, None)?;
         let old = rows_of(&texts.customers, &name)?;
@@ -119,7 +119,7 @@ async fn replace(api: Api, deed: Deed, name: String, customer: Customer) -> Resu
         Ok((draft, differences))
     };
     let (draft, differences) = offload(prepare).await?;
-    commit(&api, deed, draft, differences).await
+    commit(&api, deed, draft, differences, seen, None).await
 }
 
 /// Notes that a new row does not mention stay as they are.

@@ -166,15 +166,18 @@ pub(super) async fn changes(
     let lane = api.plan_lane.clone();
     let work = async move {
         let version = InForce::read(&api).await?.number(&version)?;
-        let before =
-            api.controller.registry(|it| it.revisions().map(|it| it.version).rfind(|it| *it < version));
-        let (_, old) = texts::kept(&api, query.since.or(before).unwrap_or(0))?;
-        let (_, new) = texts::kept(&api, version)?;
-        offload(move || {
-            let old = Texts::unpack(&old)?.plan()?;
-            Ok(Differences::between(&old, &Texts::unpack(&new)?.plan()?, most(query.limit)))
-        })
-        .await
+        changes_of(&api, version, query).await
     };
     lane.run(work).await.map(Json)
+}
+
+async fn changes_of(api: &Api, version: u64, query: ChangesQuery) -> Result<Differences, Error> {
+    let before = api.controller.registry(|it| it.revisions().map(|it| it.version).rfind(|it| *it < version));
+    let (_, old) = texts::kept(api, query.since.or(before).unwrap_or(0))?;
+    let (_, new) = texts::kept(api, version)?;
+    offload(move || {
+        let old = Texts::unpack(&old)?.plan()?;
+        Ok(Differences::between(&old, &Texts::unpack(&new)?.plan()?, most(query.limit)))
+    })
+    .await
 }

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::diff::Differences;
-use super::digest_text;
 use super::texts::{InForce, Texts};
+use super::{ChangesQuery, changes_of, digest_text};
 use crate::offload::offload;
 use crate::routes::{json, most};
 use crate::{Api, Error};
@@ -161,7 +161,9 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
         _ if alert_only => format!("blocking turned off (alert_only); {differences}"),
         _ => format!("blocking turned on; {differences}"),
     };
-    let reloaded = commit(&api, Deed::new(&actor, action, subject), draft, differences).await?;
+    let reloaded =
+        commit(&api, Deed::new(&actor, action, subject), draft, differences, now.version, query.limit)
+            .await?;
     if let (Some(own), Ok(digest)) = (own, u64::from_str_radix(&reloaded.digest, 16)) {
         // If this fails, the folder's next reload is refused as stale, which loses nothing.
         drop(offload(move || own.note_base(digest)).await);
@@ -175,14 +177,22 @@ pub(super) fn unconfirmed(removal: &str) -> Error {
     ))
 }
 
+/// The `differences` are from the plan `seen`. A repeat gets those of its first try instead.
 pub(super) async fn commit(
     api: &Api,
     deed: Deed,
     draft: Draft,
     differences: Differences,
+    seen: u64,
+    limit: Option<usize>,
 ) -> Result<Reloaded, Error> {
     let floodwall_controller::Reloaded { changed, version, digest, from } =
         api.controller.commit(deed, draft).await?;
+    let differences = match changed {
+        false => Differences::default(),
+        true if version <= seen => changes_of(api, version, ChangesQuery { since: None, limit }).await?,
+        true => differences,
+    };
     let digest = digest_text(digest);
     Ok(Reloaded {
         changed,

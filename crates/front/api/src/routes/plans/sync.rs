@@ -87,14 +87,14 @@ async fn attempt(
     based_on: Option<u64>,
 ) -> Result<Synced, Error> {
     let (now, shared) = (InForce::read(api).await?, api.clone());
-    let base = Base::Version(based_on.unwrap_or(now.version));
+    let (base, seen) = (Base::Version(based_on.unwrap_or(now.version)), now.version);
     let (Synced { plan, notes }, draft) = offload(move || prepare(&shared, &now, query, &list, base)).await?;
     let Some(draft) = draft.filter(|_| !query.dry_run) else { return Ok(Synced { plan, notes }) };
     if let Some(removal) = plan.removal.filter(|_| !query.allow_removal) {
         return Err(unconfirmed(&removal));
     }
     let deed = Deed::new(actor, "sync", &plan.differences);
-    Ok(Synced { plan: commit(api, deed, draft, plan.differences).await?, notes })
+    Ok(Synced { plan: commit(api, deed, draft, plan.differences, seen, query.limit).await?, notes })
 }
 
 /// A dry run's answer, and the new plan unless nothing changes.
