@@ -7,3 +7,10 @@ pub fn split_download(text: &str) -> Option<(u64, &str)> {
     let version = line.split(|c: char| !c.is_ascii_digit()).next()?.parse().ok()?;
     Some((version, rest.strip_prefix('\n').unwrap_or(rest)))
 }
+
+/// Whether `new` undoes nothing that has changed since the download: it has each line that was added, and none that was removed.
+pub fn keeps_changes(downloaded: &str, in_force: &str, new: &str) -> bool {
+    let [downloaded, in_force, new] =
+        [downloaded, in_force, new].map(|text| std::collections::BTreeSet::from_iter(text.lines()));
+    downloaded.symmetric_difference(&in_force).all(|line| new.contains(line) == in_force.contains(line))
+}

@@ -46,7 +46,7 @@ pub use customers::{
     Cells, Owners, RowEdits, RowKey, Synced, as_text_cell, edit_rows, idle_defaults, ignored_columns,
     is_setting, parse_customers, rows_of, settings_of, sync_rows, write_customers,
 };
-pub use download::split_download;
+pub use download::{keeps_changes, split_download};
 pub use error::Error;
 pub use file::File;
 pub use hook::{Hook, HookFormat, HookKind, HookUrl, Script, Webhook};

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use floodwall_config::split_download;
+use floodwall_config::{keeps_changes, split_download};
 use floodwall_keys::generation;
 use floodwall_model::{Epoch, Lineage, Member, NodeName, Place, Plan, Plans, Role, ShardId, Time};
 use serde::{Deserialize, Serialize};
@@ -96,7 +96,7 @@ pub enum Rejection {
 pub(crate) enum Found {
     /// The plan in force, or an earlier one.
     Known,
-    /// Edits of something other than the plan in force, or edits that the cluster cannot move to.
+    /// Edits of something other than the plan in force, edits that were taken back, or edits that the cluster cannot move to.
     Unusable,
     Draft(Box<Draft>),
 }
@@ -204,10 +204,21 @@ impl Registry {
 
     /// The earlier plan that a customer file says it was downloaded from, if the files would otherwise be accepted.
     fn outdated_download(&self, draft: &Draft) -> Option<u64> {
-        let named = |texts: &Option<PackedTexts>| Some(split_download(&texts.as_ref()?.unpack()[1])?.0);
-        let version = named(&draft.texts).filter(|it| !self.accepts(Base::Version(*it)))?;
-        // The plan in force may have come with that line, which its edits then keep.
-        (self.accepts(draft.base) && named(&self.revision()?.texts) != Some(version)).then_some(version)
+        let customers = |texts: Option<&PackedTexts>| {
+            let [_, text] = texts.map(PackedTexts::unpack).unwrap_or_default();
+            text
+        };
+        let new = customers(draft.texts.as_ref());
+        let (version, _) = split_download(&new)?;
+        if self.accepts(Base::Version(version)) || !self.accepts(draft.base) {
+            return None;
+        }
+        // The plan in force may have come with that line, which its edits then keep. So does a second download.
+        let in_force = customers(self.revision()?.texts.as_ref());
+        let named = self.revisions().find(|it| it.version == version).and_then(|it| it.texts.as_ref());
+        let is_edit = split_download(&in_force).is_some_and(|(kept, _)| kept == version)
+            && (matches!(draft.base, Base::Version(_)) || keeps_changes(&customers(named), &in_force, &new));
+        (!is_edit).then_some(version)
     }
 
     /// Whether this very edit has been made already. Its base can be in force again, because somebody took the edit back.

@@ -72,14 +72,15 @@ pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedText
     let mut state = consensus.state();
     let (found, candidate, is_noted) = {
         let registry = &state.borrow().registry;
-        let is_edit = objection.is_none()
-            && !registry.has(&draft)
-            && registry.accepts(draft.base)
-            && !registry.has_made(&draft);
+        let is_based = !registry.has(&draft) && registry.accepts(draft.base);
+        let is_made = registry.has_made(&draft);
+        let is_edit = objection.is_none() && is_based && !is_made;
+        // An operator may have made it again on purpose, and must hear that it is passed over.
+        let was_taken_back = is_based && is_made && draft.base != Base::Digest(digest);
         let candidate = (is_edit && !registry.holds(meaning)).then(|| registry.version() + 1);
         let found = if is_edit && !is_doubtful || registry.has(&draft) && registry.revision().is_none() {
             Found::Draft(Box::new(draft))
-        } else if is_known || registry.has(&draft) {
+        } else if is_known && !was_taken_back || registry.has(&draft) {
             Found::Known
         } else {
             Found::Unusable

@@ -7,7 +7,7 @@ use floodwall_api::routes::cluster::Status;
 use floodwall_api::routes::plans::Plans;
 use floodwall_api::routes::plans::diff::{Difference, Differences, Setting, Verb};
 use floodwall_api::routes::plans::reload::{NewFiles, PlanName, Reloaded};
-use floodwall_config::{Config, split_download};
+use floodwall_config::{Config, keeps_changes, split_download};
 use floodwall_model::Time;
 use ureq::http::Method;
 
@@ -73,11 +73,14 @@ fn take_download(config: &Config, client: &Client, plans: &Plans, is_forced: boo
     let is_listed = plans.plans.iter().any(|plan| plan.version == version);
     let is_current = version == plans.version || is_listed && version >= last_edit;
     // A file that came by another way than this has kept its line in the plan.
-    let kept = split_download(&plan::files(client, None)?.customers).map(|(version, _)| version);
+    let in_force = plan::files(client, None)?.customers;
+    let downloaded = || plan::files(client, Some(version)).map(|it| it.customers).unwrap_or_default();
+    let is_edit = split_download(&in_force).is_some_and(|(kept, _)| kept == version)
+        && keeps_changes(&downloaded(), &in_force, &customers.text);
     ensure!(
-        is_forced || is_current || kept == Some(version),
-        "{} was downloaded from plan {version}, and is not based on plan {}, which is in force. Download it again, or \
-         replace the plan anyway with `floodwall reload DIR --force`",
+        is_forced || is_current || is_edit,
+        "{} was downloaded from plan {version}, and is not based on plan {}, which is in force. Download it again, \
+         delete its first line if it is an edit of the file in force, or replace the plan anyway with `floodwall reload DIR --force`",
         customers.path.display(),
         plans.version
     );

@@ -233,7 +233,7 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
             .iter()
             .map(|name| {
                 format!(
-                    "{name} started with edited files that are not based on the plan in force, or are faulty"
+                    "{name} started with edited files that are not based on the plan in force, were taken back, or are faulty"
                 )
             })
             .collect(),

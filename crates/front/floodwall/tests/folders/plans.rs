@@ -317,3 +317,17 @@ fn files_that_a_reload_refuses_are_refused_at_a_restart_too() {
     restart_controllers(&mut cluster);
     assert!(!in_force(&cluster, "config").contains("'192.0.2.1'"));
 }
+
+#[test]
+fn a_download_that_kept_its_line_can_be_edited_but_not_replaced_by_a_second_one() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    let download = format!("# Based on plan 1\n{}", read(cluster.dir(), "customers.csv"));
+    let save = |rows| fs::write(cluster.dir().join("customers.csv"), format!("{download}{rows}")).unwrap();
+    save("cirrus,203.0.113.0/24\n");
+    assert_eq!(ask(&cluster, "POST", "reload", Value::Null).0, 200);
+    save("dune,192.0.2.0/24\n");
+    assert_eq!(ask(&cluster, "POST", "reload", Value::Null).0, 409);
+    fail_in(cluster.dir(), &["reload"], "was downloaded from plan 1");
+    save("cirrus,203.0.113.0/24\ndune,192.0.2.0/24\n");
+    cluster.succeed(&["reload"]);
+}
