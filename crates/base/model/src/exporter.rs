@@ -52,6 +52,19 @@ pub struct ExporterHealth {
 }
 
 impl ExporterHealth {
+    pub const NO_TEMPLATE: &str = "sends data whose template has not arrived";
+    /// How a warning of a missing sampling rate ends.
+    pub const NO_RATE: &str = "its records are not counted until it does, or sampling_rate is set for it";
+
+    /// Whether its collector has the template and the sampling rate of all that it has lately sent. An sFlow agent
+    /// gives its rate in each sample, so an idle one has none.
+    pub fn is_readable(&self) -> bool {
+        let needs_no_rate =
+            self.formats == ["sflow"] && self.counters.unknown_rate_records + self.counters.unusable == 0;
+        (needs_no_rate || !self.sampling_rates.is_empty())
+            && !self.warnings.iter().any(|it| it == Self::NO_TEMPLATE || it.ends_with(Self::NO_RATE))
+    }
+
     /// Its address, after its name if it has one.
     pub fn title(&self) -> String {
         self.name

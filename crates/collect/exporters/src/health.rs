@@ -30,7 +30,7 @@ const LOSSES: [(Reason, &str); 6] = [
         Reason::NoSequence,
         "its sequence numbers follow no known rule, or are those of several routers that cannot be told apart; if they mean nothing, set no_sequence for it",
     ),
-    (Reason::UnknownTemplate, "sends data whose template has not arrived"),
+    (Reason::UnknownTemplate, ExporterHealth::NO_TEMPLATE),
     (
         Reason::Unusable,
         "sends records that are malformed, or lack a destination or a counter that can be read; `floodwall decode` says which",

@@ -161,7 +161,7 @@ impl Rates {
 
     /// Why its records are not being counted at their true rate, or prove less than they count.
     pub(crate) fn fault(&self, now: Ms) -> Option<String> {
-        const REMEDY: &str = "its records are not counted until it does, or sampling_rate is set for it";
+        const REMEDY: &str = floodwall_model::ExporterHealth::NO_RATE;
         const WHOLE_FLOWS: &str = "samples whole flows, so a flood of long flows is blocked only if it exports \
             dozens of them, or those that it exports are over the limit by themselves: have it sample packets, or export every flow";
         let (higher, doubted_at) = self.ambiguous;

@@ -22,7 +22,7 @@ impl Hearing {
         let routers: BTreeMap<_, _> =
             routers.flat_map(|it| it.addresses().map(move |address| (address, it))).collect();
         let (mut hearing, split) = (Self::default(), split_exporters(api));
-        let counted = exporters.iter().filter(|one| one.is_live() && !one.health.sampling_rates.is_empty());
+        let counted = exporters.iter().filter(|one| one.is_live() && one.health.is_readable());
         for Exporter { collector, health, .. } in counted {
             let mut add = |address| _ = hearing.0.entry(address).or_default().insert(collector.clone());
             match routers.get(&health.address).and_then(|router| Some((router, router.exports?))) {
