@@ -422,6 +422,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Clocks that ran ahead for seconds emptied minutes](short-clock-step-emptied-minutes.md)
 - [A restarted collector forgot a silent line card](restart-forgot-a-silent-card.md)
 - [A router that had left a dead collector was awaited there](moved-router-awaited-after-a-restart.md)
+- [A stopped collector's spool can save low minutes (open)](spool-saves-low-minutes.md)
 
 ## Damaged and full disks
 
@@ -547,6 +548,11 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Files that `reload` had refused became the plan at a restart](refused-files-apply-at-a-restart.md)
 - [A spreadsheet's spelling hid an older copy of the customer file](spreadsheet-hides-an-older-copy.md)
 - [`customer set` acknowledged an emptied cell and ignored it](emptied-cell-is-ignored.md)
+- [A sync that was overtaken never started again](overtaken-sync-never-started-again.md)
+- [A note made `sync` drop a limit](a-note-made-sync-drop-a-limit.md)
+- [A repeated request got an answer that was never true](repeat-got-an-answer-that-was-never-true.md)
+- [An edit that a start passed over was not reported](passed-over-edit-was-not-reported.md)
+- [A second download undid the first](second-download-undid-the-first.md)
 
 ## Keys, tokens and bundles
 
@@ -631,6 +637,10 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [`suggest` learned from floods that had no record](suggest-learned-unrecorded-floods.md)
 - [A later order erased a drop](later-order-erased-a-drop.md)
 - [A drain trusted a collector that could not read the router](drain-trusted-a-collector-that-could-not-read.md)
+- [An automatic rule's listed revision guarded nothing](listed-revision-guarded-nothing.md)
+- [A drain overlooked a missing template](drain-overlooked-a-missing-template.md)
+- [A drain overlooked a router that had just been split](drain-overlooked-a-young-split.md)
+- [An idle router forbade every drain](idle-router-forbade-every-drain.md)
 
 ## Others
 
