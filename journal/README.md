@@ -129,6 +129,7 @@ the sketch. The files follow the data's path.
 - [A surge that fills a collector's queue](surges.md)
 - [Matches that leak](matches-that-leak.md)
 - [When traffic counts as stopped](surely-stopped.md)
+- [What the fixes since 0.6.0 cost](cost-of-the-fixes.md)
 - [More failures](more-failures.md): further seeds and overloads widened the known issues.
 - [Stored files: damage, full disks and later versions](stored-files.md)
 - [One version of a saved minute](one-version.md)
