@@ -586,6 +586,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A second folder revived a renewed token](second-folder-revives-a-token.md)
 - [A stale folder's bundles cleared an edge and shipped revoked keys](stale-folder-writes-bundles.md)
 - [Two machines had one name](two-machines-with-one-name.md)
+- [A scraper with a named token gets no metrics while there is no leader](named-scraper-with-no-leader.md)
 
 ## Overload
 
