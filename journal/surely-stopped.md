@@ -40,6 +40,8 @@ The account compares the export that a filter should hit with what the edges dro
 - That must hold in three seconds in a row. Posted counters get fifteen, since routers renew theirs slowly.
 - It must also hold over the filter's last minute, since a flow cache spreads a pulse over seconds that had none of it.
 - For TCP, the share of the bytes counts if it is higher, since a merged train is one packet to the kernel.
+- Later drops beyond the export count too, since a cache spreads a growing flood back over its earlier seconds.
+- Exported bytes may be those of frames, so each packet owes 128 fewer, down to a bare header.
 - A simulated edge drops nothing, so it gives no evidence.
 
 ## Real packets

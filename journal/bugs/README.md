@@ -149,6 +149,10 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A /24 at ten times its limit was never blocked](subnet-hidden-by-its-hosts.md)
 - [A /24 at 2.6 times its limit waited four seconds](subnet-waited-past-its-deadline.md)
 - [Time that nobody saw counted against host floods](time-that-nobody-saw.md)
+- [A flood that grew behind a flow cache widened a working rule](growing-flood-taken-for-a-miss.md)
+- [One missed vector widened all the others](one-miss-widened-every-vector.md)
+- [A working rate limit was taken for a miss](rate-limit-taken-for-a-miss.md)
+- [A poller that is away is taken for a filter that misses](dead-poller-widens-a-rule.md)
 
 ## Rules that ended too soon or too late
 

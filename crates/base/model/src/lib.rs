@@ -59,7 +59,9 @@ pub use removal::LargeRemoval;
 pub use rows_print::RowsPrint;
 pub use rule::{Action, Crossing, Filter, Manual, ManualMatch, RuleId};
 pub use seniority::{Grant, Seniority};
-pub use shape::{Blend, Fragment, Headers, LEAST_MTU, LINK_BYTES, LONGEST_PACKET, PADDED, Portion, Shape};
+pub use shape::{
+    Blend, Fragment, Headers, LEAST_MTU, LINK_BYTES, LONGEST_PACKET, MOST_LINK_BYTES, PADDED, Portion, Shape,
+};
 pub use sieve::Sieve;
 pub use slack::Slack;
 pub use time::{Epoch, FURTHEST_AHEAD_MS, Instant, Time};

@@ -81,7 +81,7 @@ const MAY_COUNT_MORE: u16 = 1 << 11;
 /// Ethernet's header, with twelve bytes of tags, labels and checksum.
 pub const LINK_BYTES: u16 = 26;
 /// The same under a deep stack of labels, or in a tunnel.
-const MOST_LINK_BYTES: u16 = 128;
+pub const MOST_LINK_BYTES: u16 = 128;
 /// Ethernet pads shorter packets to this.
 pub const PADDED: u16 = 46;
 /// The Internet carries no longer packet. One that is reported so may have been put together from fragments or segments.

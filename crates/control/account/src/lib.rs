@@ -38,6 +38,7 @@ pub use crate::book::{Answer, AtEdge};
 use crate::changes::Changed;
 use crate::edges::Edges;
 pub use crate::effect::Effect;
+pub use crate::misses::Miss;
 pub use crate::second::{Load, Second};
 pub use crate::verdict::{Ceiling, Terms, Verdict};
 

@@ -1,12 +1,13 @@
 //! Finds the filters that drop far less than the export says they hit.
 //!
 //! Matches are chosen on the export, which may not show packets as an edge sees them. Where every edge counts, the counters have
-//! the last word. An edge that does not count, or has not reported, may have dropped all the rest.
+//! the last word. A miss costs a service its traffic, so it must be proved: the least that the filter owed is compared with the
+//! most that was dropped of the same packets. An edge that does not count, or has not reported, may have dropped all the rest.
 
-use floodwall_model::{ClassLimit, Epoch, Protocol, Volume};
+use floodwall_model::{Class, ClassLimit, ClassSet, Epoch, MOST_LINK_BYTES, Volume};
 use ipnet::IpNet;
 
-use crate::{Account, Terms};
+use crate::{Account, REPORTED_SECONDS, Second, Terms};
 
 /// Sampling and timing do not bring the drops under this part of what the filter should hit.
 const FAR_LESS: f64 = 0.75;
@@ -14,6 +15,17 @@ const FAR_LESS: f64 = 0.75;
 const LEAST_MISSED: f64 = 0.5;
 /// A flow cache may spread a pulse over so many seconds, in most of which nothing was there to drop.
 const SPREAD_SECONDS: Epoch = 60;
+/// The bytes of a bare IP header.
+const SHORTEST_PACKET: u64 = 20;
+
+/// The proof that a flood gets past its filter.
+#[derive(Clone, Copy, Debug)]
+pub struct Miss {
+    /// The fewest classes that account for it.
+    pub classes: ClassSet,
+    /// It holds if the exported packets had all come by the end of this second.
+    pub counted_through: Epoch,
+}
 
 /// How the edges' drops are known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,68 +42,157 @@ impl Gauge {
     }
 }
 
-/// One second of the traffic that a limit applies to.
+/// What a filter owed and dropped of some classes in one second.
 #[derive(Clone, Copy)]
 struct Tally {
-    gauge: Gauge,
+    /// The traffic under the limit, less what the filter hit in other classes.
     seen: Volume,
+    /// As the export counts it, and the least bytes that an edge counts for that.
     owed: Volume,
+    least_bytes: u64,
     dropped: Volume,
-    /// A kernel counts the segments that it has merged as one packet, so only their bytes are right.
-    may_be_merged: bool,
+    /// A kernel counts the segments that it has merged as one packet, and a rate limit may drop the longest packets. Then only
+    /// the bytes are sure.
+    may_count_fewer: bool,
 }
 
-/// Whether so little was dropped in some seconds that more than the limit passed.
-fn falls_short(seconds: &[Tally], on: ClassLimit) -> bool {
+/// One second of a target, and of the rules inside it.
+struct Gauged {
+    own: Second,
+    inner: Vec<Second>,
+}
+
+impl Gauged {
+    fn tally(&self, classes: ClassSet, on: ClassLimit) -> Tally {
+        let second = &self.own;
+        let matched =
+            |of| second.entry.export.as_ref().map_or(Volume::ZERO, |it| second.matched(&it.own, of));
+        let hit = matched(classes);
+        // The export may count frames, and an edge counts and limits the packets in them.
+        let unframed = hit.bytes.saturating_sub(hit.packets.saturating_mul(MOST_LINK_BYTES.into()));
+        let least = Volume { bytes: unframed.max(hit.packets.saturating_mul(SHORTEST_PACKET)), ..hit };
+        let over = least.less(second.passed(least, second.edges));
+        let inner =
+            self.inner.iter().flat_map(Second::counters).filter(|it| !(it.classes & classes).is_empty());
+        Tally {
+            seen: second.seen(on.classes).least.less(matched(on.classes.without(classes))),
+            owed: hit.times(over.packets as f64 / hit.packets.max(1) as f64),
+            least_bytes: over.bytes,
+            dropped: second.counters_of(classes).chain(inner).map(|it| it.rate.larger(it.added)).sum(),
+            may_count_fewer: second.rate_limit.is_some()
+                || matched(classes & Class::Tcp.into()) != Volume::ZERO,
+        }
+    }
+}
+
+/// The most that was dropped of what some seconds owed, if the `later` drops were of their packets too.
+fn share(seconds: &[Tally], later: Volume) -> f64 {
+    let dropped = seconds.iter().map(|it| it.dropped).sum::<Volume>() + later;
+    let of = |part: fn(&Tally) -> u64| seconds.iter().map(|it| part(it) as f64).sum::<f64>().max(1.0);
+    let bytes = if seconds.iter().any(|it| it.may_count_fewer) { dropped.bytes } else { 0 };
+    (bytes as f64 / of(|it| it.least_bytes)).max(dropped.packets as f64 / of(|it| it.owed.packets))
+}
+
+/// Whether that is so little that more than the limit passed.
+fn falls_short(seconds: &[Tally], later: Volume, on: ClassLimit) -> bool {
     let sum = |part: fn(&Tally) -> Volume| seconds.iter().map(part).sum::<Volume>();
-    let (seen, owed, dropped) = (sum(|it| it.seen), sum(|it| it.owed), sum(|it| it.dropped));
-    let of_bytes = if seconds.iter().any(|it| it.may_be_merged) {
-        dropped.bytes as f64 / owed.bytes.max(1) as f64
-    } else {
-        0.0
-    };
-    let share = of_bytes.max(dropped.packets as f64 / owed.packets.max(1) as f64);
+    let (seen, owed, share) = (sum(|it| it.seen), sum(|it| it.owed), share(seconds, later));
     let load = |volume| on.limit.load(volume) / seconds.len() as f64;
     share < FAR_LESS
         && load(owed.times(1.0 - share)) >= LEAST_MISSED
         && load(seen.less(owed.times(share))) > 1.0
 }
 
+/// The seconds in a row in which every edge had a filter and counted.
+struct Run {
+    on: ClassLimit,
+    patience: usize,
+    /// The one that is judged and those before it, the newest first.
+    past: Vec<Gauged>,
+    /// Those since, the oldest first.
+    since: Vec<Gauged>,
+}
+
+impl Run {
+    /// A record is spread evenly over its flow's seconds, so what was dropped later beyond the export may have been exported for
+    /// earlier ones. The records of the last second that was read reach into the unread ones at the same rate.
+    fn dropped_later(&self, classes: ClassSet) -> Volume {
+        let mut read = self.past[0].tally(classes, self.on);
+        let beyond = self.since.iter().map(|second| {
+            let tally = second.tally(classes, self.on);
+            if second.own.is_read() {
+                read = tally;
+            }
+            tally.dropped.less(Volume { bytes: read.least_bytes, ..read.owed })
+        });
+        beyond.sum()
+    }
+
+    fn tallies(&self, classes: ClassSet) -> Vec<Tally> {
+        self.past.iter().map(|it| it.tally(classes, self.on)).collect()
+    }
+
+    fn proves(&self, classes: ClassSet) -> bool {
+        let (past, is_short) =
+            (self.tallies(classes), |it: &Tally| falls_short(&[*it], Volume::ZERO, self.on));
+        past.get(..self.patience).is_some_and(|latest| latest.iter().all(is_short))
+            && falls_short(&past, self.dropped_later(classes), self.on)
+    }
+
+    /// An edge may count a packet in another class than the export does, so only all classes together prove a miss. It is put down
+    /// to each class that proves one by itself, or else to the fewest of those that lack the most drops.
+    fn missed(&self) -> Option<ClassSet> {
+        if !self.proves(self.on.classes) {
+            return None;
+        }
+        let owed = |class: Class| self.past[0].tally(class.into(), self.on).owed;
+        let mut hit = Vec::from_iter((self.on.classes & self.past[0].own.stopped).iter());
+        let alone = ClassSet::from_iter(hit.iter().copied().filter(|it| self.proves((*it).into())));
+        if !alone.is_empty() {
+            return Some(alone);
+        }
+        hit.sort_by_cached_key(|class| {
+            let counters = self.past[0].own.counters_of((*class).into());
+            let together = counters.fold(ClassSet::from(*class), |all, it| all | it.classes);
+            let share = share(&self.tallies(together), Volume::ZERO).min(1.0);
+            (owed(*class).times(1.0 - share).packets, self.past[0].own.seen((*class).into()).least.packets)
+        });
+        let mut most_lacking =
+            (0..hit.len()).rev().map(|from| ClassSet::from_iter(hit[from..].iter().copied()));
+        most_lacking.find(|it| self.proves(*it))
+    }
+}
+
 impl Account {
-    /// Whether the counters up to some second show that a target's present filter lets its flood through. The rules `inside` it
+    /// Whether the counters show that a target's present filter let its flood through, up to some second. The rules `inside` it
     /// come first at an edge, and may have dropped the same packets.
-    pub fn is_missed(
+    pub fn miss(
         &self,
         target: IpNet,
         inside: impl Fn() -> Vec<IpNet>,
         last: Epoch,
         terms: &Terms,
-    ) -> bool {
-        terms.ceilings.iter().filter(|it| it.each.is_none()).map(|it| it.on).any(|on| {
-            let tally = |epoch| self.tally(target, epoch, on);
-            let Some(newest) = tally(last).filter(|it| falls_short(&[*it], on)) else { return false };
+    ) -> Option<Miss> {
+        let newest = self.gauged(target, &[], last)?;
+        let patience = newest.own.gauge?.patience();
+        let limits = terms.ceilings.iter().filter(|it| it.each.is_none()).map(|it| it.on);
+        let doubted = limits.filter(|on| falls_short(&[newest.tally(on.classes, *on)], Volume::ZERO, *on));
+        let each = doubted.filter_map(|on| {
             let inside = inside();
-            let seconds = Vec::from_iter((last - SPREAD_SECONDS..=last).rev().map_while(|epoch| {
-                let inner = inside.iter().map(|it| self.second(*it, epoch).dropped().least);
-                tally(epoch).map(|it| Tally { dropped: it.dropped + inner.sum(), ..it })
-            }));
-            let latest = seconds.get(..newest.gauge.patience());
-            latest.is_some_and(|latest| latest.iter().all(|it| falls_short(&[*it], on)))
-                && falls_short(&seconds, on)
-        })
+            let gauged = |epoch| self.gauged(target, &inside, epoch);
+            let since = Vec::from_iter((last + 1..=self.now).map_while(gauged));
+            let counted_through =
+                Some(last + since.len() as Epoch).filter(|it| *it >= self.now - REPORTED_SECONDS)?;
+            let past = (last - SPREAD_SECONDS..=last).rev().map_while(gauged).collect();
+            Some(Miss { classes: Run { on, patience, past, since }.missed()?, counted_through })
+        });
+        each.reduce(|all, it| Miss { classes: all.classes | it.classes, ..all })
     }
 
-    fn tally(&self, target: IpNet, epoch: Epoch, ClassLimit { classes, .. }: ClassLimit) -> Option<Tally> {
-        let second = self.second(target, epoch);
-        let (gauge, own) =
-            (second.gauge.filter(|_| !second.is_uncounted())?, &second.entry.export.as_ref()?.own);
-        let hit = second.matched(own, classes);
-        Some(Tally {
-            gauge,
-            seen: own.sum(classes),
-            owed: hit.less(second.passed(hit, second.edges)),
-            dropped: second.counters_of(classes).map(|it| it.rate).sum(),
-            may_be_merged: second.matched(own, classes & Protocol::Tcp.classes()) != Volume::ZERO,
-        })
+    /// `None` unless the drops have an upper bound.
+    fn gauged(&self, target: IpNet, inside: &[IpNet], epoch: Epoch) -> Option<Gauged> {
+        let counted = |target: &IpNet| Some(self.second(*target, epoch)).filter(|it| !it.is_uncounted());
+        let own = counted(&target).filter(|it| it.gauge.is_some())?;
+        Some(Gauged { own, inner: inside.iter().map(counted).collect::<Option<_>>()? })
     }
 }

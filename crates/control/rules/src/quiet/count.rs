@@ -49,8 +49,8 @@ pub(crate) struct Standing {
     pub(crate) siftable: (Range<Epoch>, ClassSet),
     /// Its filter is lifted, and the flood could be getting through unseen.
     pub(crate) is_blind: bool,
-    /// The edges' counters show that its flood gets past its filter.
-    pub(crate) is_missed: bool,
+    /// The classes in which the edges' counters prove that its flood gets past its filter.
+    pub(crate) missed: ClassSet,
     /// The step that it should change to, and the size of its flood.
     pub(crate) step: Option<(Mitigation, Volume)>,
     /// The most that the edges have dropped in a second, and all that they have.
@@ -84,8 +84,7 @@ pub(super) struct Count {
     pub(super) siftable: RangeSet<Epoch>,
     doubted: ClassSet,
     lifted_in: Option<Epoch>,
-    /// The last second in which its flood got past its filter, and when that was found.
-    pub(super) missed: Option<(Epoch, Epoch)>,
+    pub(super) suspicion: Option<misses::Suspicion>,
     peak: Volume,
     seen: (Epoch, Volume),
     /// When its size was last judged, for which version of the rule, and the result.
@@ -130,7 +129,7 @@ impl Count {
             siftable: RangeSet::new(),
             doubted: ClassSet::NONE,
             lifted_in: None,
-            missed: None,
+            suspicion: None,
             peak,
             seen,
             step,
@@ -235,6 +234,8 @@ impl Count {
         if context.instant - self.step.0 >= SIZE_EVERY || self.step.1 != rule.version {
             self.step = (context.instant, rule.version, escalation::due_step(account, rule, terms, context));
         }
+        let missed = self.suspicion.and_then(|it| it.proved(account, rule, terms, context));
+        self.suspicion = missed.and(self.suspicion);
         Standing {
             version: rule.version,
             quiet,
@@ -242,9 +243,7 @@ impl Count {
             long_hold,
             siftable: (run(&self.siftable, self.floor, hold, now), self.doubted),
             is_blind: self.lifted_in.is_some_and(|since| is_overdue(since) || held == Some(Held::NoReading)),
-            is_missed: self.missed.is_some_and(|(epoch, found_in)| {
-                now - found_in <= DUE_SECONDS && misses::is_missed(account, rule, epoch, terms, context)
-            }),
+            missed: missed.unwrap_or_default(),
             held,
             step: self.step.2,
             peak: self.peak,

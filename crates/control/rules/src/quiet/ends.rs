@@ -40,7 +40,7 @@ impl Standing {
             || self.seconds_to_look(Epoch::MIN) == 0
             || self.only_doubt(rule, Epoch::MIN).is_some()
             || self.is_blind
-            || self.is_missed
+            || !self.missed.is_empty()
             || self.step.is_some()
             || !self.peak.within(rule.peak)
     }
@@ -107,9 +107,7 @@ impl Decider {
                 if watch.standing.version == rule.version {
                     let is_coarse = || self.edges(rule, context).iter().any(|edge| edge.coarse);
                     lists.add_changes(rule, &watch.standing, watch.proved_in, is_coarse, context);
-                    lists
-                        .widen
-                        .extend(watch.standing.is_missed.then(|| misses::widening(rule, context)).flatten());
+                    lists.widen.extend(misses::widening(rule, watch.standing.missed, context));
                 }
             }
         }

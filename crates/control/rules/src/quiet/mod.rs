@@ -209,8 +209,8 @@ impl Counts {
             if let Verdict::UnderWider(wider) = verdict {
                 split.push((wider, epoch));
             }
-            if verdict == Verdict::Flood && misses::is_missed(account, rule, epoch, &terms, context) {
-                count.missed = count.missed.max(Some((epoch, now)));
+            if verdict == Verdict::Flood && misses::miss(account, rule, epoch, &terms, context).is_some() {
+                count.suspicion = Some(misses::Suspicion::renewed(count.suspicion, epoch, now));
             }
             count.note(epoch, verdict, now);
         }

@@ -74,3 +74,95 @@ fn an_ipv6_flood_that_its_whole_protocol_misses_may_be_behind_an_extension_heade
     rig.pass(10, &dropping(0));
     assert_eq!(rig.matches(host), ["udp", "other"]);
 }
+
+/// The edge drops so much in each second, and a flow cache then exports one record, spread evenly, with so many more packets.
+fn after_one_record(drops: &[u64], more: u64) -> Vec<String> {
+    let unexported =
+        |count| Second { measured: [true; 2], ..Second::quiet().dropped([Some(count), Some(0)]) };
+    let mut rig = reflected();
+    let first = rig.now.epoch();
+    let mean = (drops.iter().sum::<u64>() + more) / drops.len() as u64;
+    let spread = |count| Second {
+        replicas: Second::seen(&[(Class::Dns, mean)]).replicas,
+        hit: vec![(Class::Dns, packets(mean))],
+        ..unexported(count)
+    };
+    let (read, unread) = drops.split_at(drops.len() - 3);
+    read.iter().for_each(|count| rig.pass(1, &unexported(*count)));
+    unread[..2].iter().for_each(|count| rig.pass(1, &spread(*count)));
+    (first..rig.now.epoch() - 2).for_each(|epoch| rig.send_readings(epoch, &spread(0)));
+    rig.pass(1, &spread(unread[2]));
+    rig.pass(8, &unexported(unread[2]));
+    rig.matches(VICTIM)
+}
+
+#[test]
+fn a_flood_that_grows_inside_one_flow_record_is_no_miss() {
+    for (heavy, size) in [(6, 10), (3, 20), (1, 100)] {
+        let drops = [vec![2 * LIMIT; 15 - heavy], vec![size * LIMIT; heavy]].concat();
+        assert_eq!(after_one_record(&drops, 0), [NARROW], "{heavy} heavy seconds");
+    }
+}
+
+#[test]
+fn a_flow_record_with_far_more_than_was_dropped_is_a_miss() {
+    for dropped in [0, 2 * LIMIT] {
+        assert_eq!(after_one_record(&[dropped; 15], 45 * LIMIT), ["udp src-port 53"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "packets from before the filter count as missed")]
+fn known_issue_a_flood_that_fell_before_its_filter_came_is_no_miss() {
+    let mut rig = reflected();
+    // One record holds two seconds at 9 times the limit before the filter, and eight at 1.5 times under it.
+    let first = rig.now.epoch();
+    rig.pass(8, &Second { measured: [true; 2], ..Second::quiet().dropped([Some(3 * LIMIT / 2), Some(0)]) });
+    (first - 2..first + 8).for_each(|epoch| rig.send_readings(epoch, &dropping(0)));
+    rig.pass(4, &Second { measured: [true; 2], ..Second::quiet().dropped([Some(3 * LIMIT / 2), Some(0)]) });
+    assert_eq!(rig.matches(VICTIM), [NARROW], "packets from before the filter count as missed");
+}
+
+/// The edges drop all of a second vector, which this match hits, and none of the reflection.
+fn assert_only_the_reflection_is_widened(other: Protocol, working: &str) {
+    let mut rig = Rig::new();
+    let selectors = [working, NARROW].map(|it| it.parse().unwrap()).into();
+    let fingerprint = Fingerprint { selectors, ..Fingerprint::coarse(1, ClassSet::NONE) };
+    let classes = ClassSet::from_iter([Class::Dns, other.plain()]);
+    rig.hear(Crossing { classes, fingerprint: Some(fingerprint.into()), ..rig.crossing(VICTIM, Class::Dns) });
+    rig.lead();
+    let vectors = [(Class::Dns, 3 * LIMIT), (other.plain(), 4 * LIMIT)];
+    let second = Second {
+        measured: [true; 2],
+        hit: vectors.map(|(class, count)| (class, packets(count))).into(),
+        counted_as: Some(other.plain()),
+        ..Second::seen(&vectors).dropped([Some(4 * LIMIT), Some(0)])
+    };
+    let widened = ["udp src-port 53", "udp"].map(|it| format!("{it}; {working}"));
+    assert_eq!(course(&mut rig, 30, &second)[1..], widened, "the reflection alone is widened");
+    assert_eq!(rig.unstopped(), [net(VICTIM)]);
+}
+
+#[test]
+fn only_the_vector_that_is_missed_is_widened() {
+    assert_only_the_reflection_is_widened(Protocol::Icmp, "icmp length 100");
+}
+
+#[test]
+#[should_panic(expected = "the reflection alone is widened")]
+fn known_issue_a_miss_is_proved_beside_small_tcp_packets() {
+    assert_only_the_reflection_is_widened(Protocol::Tcp, "tcp length 100");
+}
+
+#[test]
+fn a_rate_limit_is_missed_only_if_the_packets_without_their_frames_are_over_it() {
+    // The frames come to 2.4 Mbit/s, and the packets in them to 0.48 at the least. There are two edges.
+    for (bps, is_missed) in [(500_000, false), (100_000, true)] {
+        let mut rig = Rig::new();
+        let limited = Row { action: Action::RateLimit { bps }, ..row("acme", "10.0.0.0/16") };
+        rig.replan(|plan| plan.customers = vec![limited].into());
+        rig.flood(VICTIM, Class::Dns);
+        assert_eq!(course(&mut rig, 30, &dropping(0)).len() > 1, is_missed, "{bps} bit/s");
+        assert_eq!(!rig.unstopped().is_empty(), is_missed);
+    }
+}
