@@ -6,6 +6,6 @@
 
 **Cause.** It was zero, which also stands for no rule.
 
-**Fix.** Every answer gives the exact revision, as a review did.
+**Still open.** Listing the exact revision mended it. But that changed what an upgraded cluster says of the rules of 0.6.0, which `ops/upgrade_keeps_everything` forbids, so it was undone.
 
 **Test.** `regressions/api/listed_revision_undoes_a_withdrawal.py`.

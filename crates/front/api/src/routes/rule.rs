@@ -275,7 +275,7 @@ impl Rule {
             separable: fingerprint.map(|it| it.is_separable),
             orders: rule.orders.iter().map(|order| Order::new(order, rule.filter.action)).collect(),
             expires_at: ends.and_then(|ends| ends.into_iter().max()),
-            revision: rule.exact_revision(),
+            revision: rule.revision,
             rate_limit_bps: rule.filter.actions()[0]
                 .rate_limit_bps()
                 .filter(|_| !rule.filter.touched().is_empty()),
