@@ -590,7 +590,10 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A second folder revived a renewed token](second-folder-revives-a-token.md)
 - [A stale folder's bundles cleared an edge and shipped revoked keys](stale-folder-writes-bundles.md)
 - [Two machines had one name](two-machines-with-one-name.md)
-- [A scraper with a named token gets no metrics while there is no leader](named-scraper-with-no-leader.md)
+- [A scraper with a named token got no metrics while there was no leader](named-scraper-with-no-leader.md)
+- [Hooks gave a flood to its target's next owner](hooks-gave-a-flood-to-the-next-owner.md)
+- [A customer joined the incident of whoever had its name](namesake-joined-an-incident.md)
+- [Customers saw how many edges there are, and how many were down](customers-saw-the-counts-of-edges.md)
 
 ## Overload
 

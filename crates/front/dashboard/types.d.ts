@@ -131,9 +131,10 @@ type Rule = {
     quiet_seconds: number;
     hold_seconds: number | null;
     held: string | null;
-    edges_installed: number;
-    edges_unreachable: number;
-    edges_total: number;
+    edges_installed: number | null;
+    edges_unreachable: number | null;
+    edges_total: number | null;
+    unconfirmed: boolean;
   };
 };
 type Edge = {

@@ -141,12 +141,24 @@ async fn metrics<S: Scrapers>(
     Extension(IsLocal(is_local)): Extension<IsLocal>,
     request: Parts,
 ) -> Response {
-    match scrapers.admit(&request.headers).await {
-        Err(refusal) if !is_local || is_proxied(&request) || refusal.status() == StatusCode::FORBIDDEN => {
-            refusal
+    let is_near = is_local && !is_proxied(&request);
+    let text = match scrapers.admit(&request.headers).await {
+        Err(refusal) if !is_near || refusal.status() == StatusCode::FORBIDDEN => return refusal,
+        Ok(Shown::Only(names)) if !is_near => {
+            let is_shown =
+                |line: &&str| *line == "# EOF\n" || line.split(' ').take(3).any(|it| names.contains(&it));
+            monitor.metrics().split_inclusive('\n').filter(is_shown).collect()
         }
-        _ => ([(header::CONTENT_TYPE, OPEN_METRICS)], monitor.metrics()).into_response(),
-    }
+        _ => monitor.metrics(),
+    };
+    ([(header::CONTENT_TYPE, OPEN_METRICS)], text).into_response()
+}
+
+/// The metrics that a scraper may read.
+pub enum Shown {
+    All,
+    /// These have no labels.
+    Only(&'static [&'static str]),
 }
 
 pub const NO_TOKEN: &str =
@@ -155,12 +167,12 @@ pub const NO_TOKEN: &str =
 /// Judges the token of a request for `/metrics`.
 pub trait Scrapers: Clone + Send + Sync + 'static {
     /// A 403 says that its holder may not read them from anywhere.
-    fn admit(&self, headers: &HeaderMap) -> impl Future<Output = Result<(), Response>> + Send;
+    fn admit(&self, headers: &HeaderMap) -> impl Future<Output = Result<Shown, Response>> + Send;
 }
 
 impl Scrapers for Tokens {
-    async fn admit(&self, headers: &HeaderMap) -> Result<(), Response> {
-        bearer(headers).and_then(|token| self.privilege(token)).map(drop).ok_or_else(unauthorized)
+    async fn admit(&self, headers: &HeaderMap) -> Result<Shown, Response> {
+        bearer(headers).and_then(|token| self.privilege(token)).map(|_| Shown::All).ok_or_else(unauthorized)
     }
 }
 

@@ -155,6 +155,7 @@ impl State {
         let mut names = self.registry.tenure.newcomers(earlier, newest);
         // Minutes and records outlive a restore, which forgets whose they were.
         names.values_mut().for_each(|since| *since = self.restored_at.map_or(0, Time::epoch).max(*since));
+        names.iter().for_each(|(name, since)| self.ledger.give_name(name, *since));
         self.access.give_names(names, at);
     }
 

@@ -205,7 +205,8 @@ fn facts(rule: &Rule) -> impl Iterator<Item = (&'static str, String)> {
         }
         (_, Mitigation::Filter) => format!("filter on {}", words::matches(&rule.filter.shown_matches())),
     };
-    let collateral = rule.filter.fingerprint.as_ref().filter(|_| !rule.is_alert()).and_then(|it| {
+    let has_own_collateral = !rule.is_alert() && rule.reassigned_at().is_none();
+    let collateral = rule.filter.fingerprint.as_ref().filter(|_| has_own_collateral).and_then(|it| {
         let share = rule.collateral().map(|share| format!("{:.1}% of the usual traffic", 100.0 * share));
         let warning = (!it.is_separable).then(|| "the flood imitates the service".to_owned());
         share.into_iter().chain(warning).reduce(|share, warning| format!("{share}; {warning}"))

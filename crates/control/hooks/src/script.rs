@@ -106,6 +106,8 @@ async fn finish(mut child: Child, input: String, limit: Option<Duration>) -> Res
 
 fn details(target: &str, rule: &Rule) -> String {
     let Volume { packets, bytes } = rule.measured();
+    // Those figures are not of a later owner's flood.
+    let customer = if rule.reassigned_at().is_some() { "" } else { &rule.customer };
     let details = [
         format!("IP: {target}"),
         format!("Initial attack power: {packets} packets per second"),
@@ -113,7 +115,7 @@ fn details(target: &str, rule: &Rule) -> String {
         format!("Attack protocol: {}", notice::protocols(rule).join(",")),
         format!("Total incoming traffic: {} mbps", bytes / 125_000),
         format!("Total incoming pps: {packets} packets per second"),
-        format!("Customer: {}", rule.customer.replace(char::is_control, " ")),
+        format!("Customer: {}", customer.replace(char::is_control, " ")),
         format!("Rule: {}", rule.id()),
         format!("Mitigation: {}", rule.filter.step()),
     ];

@@ -95,6 +95,11 @@ impl Journal {
         }
     }
 
+    /// Only the entry of the log that made an event may change its rule.
+    pub(crate) fn recent_rules(&mut self) -> impl Iterator<Item = &mut Arc<Rule>> {
+        self.recent.iter_mut().map(|it| &mut it.rule)
+    }
+
     pub(crate) fn events_after(&self, sequence: u64) -> impl Iterator<Item = Event> {
         let older = self.pages_after(sequence).flat_map(|page| page.events.unpack());
         older.filter(move |event| event.sequence > sequence).chain(self.recent_after(sequence).cloned())

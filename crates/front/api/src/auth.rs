@@ -28,12 +28,16 @@ pub(crate) const NAMED_PREFIX: &str = "fw_";
 pub(crate) const FOLDER_NAMES: [&str; 2] = ["operator", "read-only"];
 /// How long a request waits for news of its token from the leader: one election.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// The same for a scraper, which gives up after its interval.
+const SCRAPERS_PATIENCE: Duration = Duration::from_secs(2);
 /// Unknown tokens cause at most one question to the leader in this long.
 const STRANGERS_WAIT: Duration = Duration::from_millis(300);
 /// A stream's event needs word from the leader that is no older than this.
 const RECHECK_STREAM: Duration = Duration::from_millis(500);
 /// The routes by which `status`, the dashboard and scrapers tell an operator what is wrong with the controllers.
 const ON_HEALTH: [&str; 5] = ["/status", "/problems", "/exporters", "/whoami", "/metrics"];
+/// The metrics that tell no more than a 503 and `/healthz` do.
+const ON_ITSELF: [&str; 2] = ["floodwall_ready", "floodwall_controller_has_leader"];
 
 /// A token's holder, as a request names it.
 struct Claim {
@@ -129,8 +133,7 @@ impl Gate {
             }
             Some(())
         };
-        let unsure = "this controller cannot reach a leader, and so cannot tell whether this token is valid";
-        timeout(PATIENCE, catch_up).await.ok().flatten().ok_or_else(|| Error::Unavailable(unsure.into()))
+        timeout(PATIENCE, catch_up).await.ok().flatten().ok_or_else(unsure)
     }
 
     /// Fails if the claim has come to stand for nobody, or for somebody else.
@@ -151,13 +154,25 @@ impl Gate {
     }
 }
 
-/// Any token but a customer's reads the metrics.
+fn unsure() -> Error {
+    Error::Unavailable(
+        "this controller cannot reach a leader, and so cannot tell whether this token is valid".into(),
+    )
+}
+
+/// Any token but a customer's reads the metrics. One that cannot be confirmed reads only those that say why.
 impl http::Scrapers for Gate {
-    async fn admit(&self, headers: &HeaderMap) -> Result<(), Response> {
+    async fn admit(&self, headers: &HeaderMap) -> Result<http::Shown, Response> {
         let admit = async {
-            let caller =
-                self.identify(&Claim::new(&Method::GET, "/metrics", headers)?, Instant::now()).await?;
-            caller.customer.map_or(Ok(()), |_| Err(crate::confine::closed()))
+            let claim = Claim::new(&Method::GET, "/metrics", headers)?;
+            let asked = timeout(SCRAPERS_PATIENCE, self.identify(&claim, Instant::now())).await;
+            let (caller, shown) = match asked.unwrap_or_else(|_| Err(unsure())) {
+                Err(Error::Unavailable(_)) if claim.is_named => {
+                    (self.look_up(&claim)?, http::Shown::Only(&ON_ITSELF))
+                }
+                caller => (caller?, http::Shown::All),
+            };
+            caller.customer.map_or(Ok(shown), |_| Err(crate::confine::closed()))
         };
         admit.await.map_err(Error::into_response)
     }

@@ -157,7 +157,7 @@ pub(crate) fn table(rules: &[Rule]) -> Result<()> {
 /// `installed` alone means a filter at every edge, so anything else is added to it.
 pub(crate) fn state(rule: &Rule) -> String {
     let unreachable =
-        rule.live.as_ref().filter(|_| rule.state != Stage::Alert).map_or(0, |live| live.edges_unreachable);
+        rule.live.as_ref().filter(|_| rule.state != Stage::Alert).and_then(|live| live.edges_unreachable);
     let stage = if rule.lifted { "lifted".into() } else { units::name(rule.state) };
     let mut words = vec![stage];
     words.extend((rule.direction == Direction::Outbound).then(|| units::name(rule.direction)));
@@ -167,7 +167,10 @@ pub(crate) fn state(rule: &Rule) -> String {
         rule.simulated.map(|it| if it == Simulated::All { "simulated" } else { "partly simulated" }.into()),
     );
     words.extend(rule.dropped_by.map(|wider| format!("under the rule on {wider}")));
-    words.extend((unreachable > 0).then(|| format!("unknown at {unreachable} edge(s)")));
+    words.extend(match unreachable {
+        Some(count) => (count > 0).then(|| format!("unknown at {count} edge(s)")),
+        None => rule.live.as_ref().is_some_and(|live| live.unconfirmed).then(|| "unconfirmed".into()),
+    });
     words.extend((!rule.still_dropped.is_empty()).then(|| "still dropped".into()));
     words.join(", ")
 }

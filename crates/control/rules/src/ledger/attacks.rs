@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ALERTS;
 use super::incidents::Incidents;
-use crate::{Attack, EndedBy, Ending, EventKind, Ledger, Rule};
+use crate::{Attack, Change, EndedBy, Ending, EventKind, Ledger, Rule};
 
 /// So many ended attacks are kept for a controller that was away.
 const ENDED: usize = 10_000;
@@ -170,6 +170,7 @@ impl Attacks {
 
     /// Carries out the changes of hands that are due, and the ends of incidents.
     pub(super) fn hand_over(&mut self, now: Time) {
+        self.incidents.part_namesakes(now);
         while self.is_handover_due(now)
             && let Some((_, slot)) = self.handovers.pop_first()
         {
@@ -229,9 +230,10 @@ impl Ledger {
                 self.follow(&rule, rule.acknowledged_at);
             }
         }
+        let mut slots = std::mem::take(&mut self.attacks.unowned);
+        slots.iter().for_each(|slot| self.attacks.edit(*slot, |attack| attack.find_owner(plans)));
+        self.mark_inherited(&slots, at);
         let attacks = &mut self.attacks;
-        let mut slots = std::mem::take(&mut attacks.unowned);
-        slots.iter().for_each(|slot| attacks.edit(*slot, |attack| attack.find_owner(plans)));
         if has_new_plan {
             slots = attacks.newest.keys().copied().collect();
         }
@@ -244,6 +246,25 @@ impl Ledger {
         }
         attacks.hand_over(at);
         self.follow_moves(at);
+    }
+
+    /// A new rule or alert has the newest plan's customer. If an earlier owner got its flood, even its first event says so.
+    fn mark_inherited(&mut self, new: &[Slot], at: Time) {
+        let mut inherited = BTreeSet::new();
+        for (target, kind) in new.iter().filter(|(_, kind)| *kind != Kind::Sighting) {
+            let standing = if *kind == Kind::Rule { &mut self.rules } else { &mut self.alerts };
+            if let Some(rule) = standing.get_mut(target)
+                && self.attacks.of(rule).is_some_and(|attack| attack.customer != rule.customer)
+            {
+                Arc::make_mut(rule).note(at, Change::Reassigned);
+                inherited.insert(rule.id().clone());
+            }
+        }
+        if !inherited.is_empty() {
+            for rule in self.journal.recent_rules().filter(|rule| inherited.contains(rule.id())) {
+                Arc::make_mut(rule).note(at, Change::Reassigned);
+            }
+        }
     }
 
     /// Brings the attacks into line with a rule or an alert that has just begun, changed or ended.

@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use floodwall_model::{Mitigation, RuleId, Time};
+use floodwall_model::{Epoch, Mitigation, RuleId, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -99,6 +99,9 @@ pub(super) struct Incidents {
     /// Oldest first.
     closed: VecDeque<RuleId>,
     last_number: i64,
+    /// The names that are about to be new customers', by the second from which they are.
+    #[serde(default)]
+    namesakes: BTreeSet<(Epoch, String)>,
     /// The targets whose attacks may now be in other incidents than their rules say. It is empty between the log's entries.
     pub(super) moved: Vec<IpNet>,
 }
@@ -176,6 +179,15 @@ impl Incidents {
         }
     }
 
+    /// Keeps a new customer's attacks out of the incident of whoever had its name.
+    pub(super) fn part_namesakes(&mut self, now: Time) {
+        while self.namesakes.first().is_some_and(|(from, _)| *from <= now.epoch())
+            && let Some((_, name)) = self.namesakes.pop_first()
+        {
+            self.open.remove(&name);
+        }
+    }
+
     fn set_lull(&mut self, id: &RuleId, lull: Option<(Time, Time)>) {
         let Some(incident) = self.by_id.get_mut(id) else { return };
         if let Some((_, due_at)) = std::mem::replace(&mut incident.lull, lull) {
@@ -219,6 +231,11 @@ impl Incidents {
 }
 
 impl Ledger {
+    /// Takes word that a name is a new customer's from some second on.
+    pub fn give_name(&mut self, name: &str, from: Epoch) {
+        self.attacks.incidents.namesakes.insert((from, name.into()));
+    }
+
     /// One that is open, or has lately closed.
     pub fn incident(&self, id: &str) -> Option<&Incident> {
         self.attacks.incidents.by_id.get(id)

@@ -77,6 +77,7 @@ pub struct Token {
     pub created_by: String,
     #[schema(value_type = Option<i64>)]
     pub expires_at: Option<Time>,
+    /// Its time has run out, or its customer's name has gone to another.
     pub expired: bool,
     pub customer: Option<String>,
     pub groups: BTreeMap<String, String>,
@@ -91,10 +92,14 @@ pub struct Tokens {
 #[utoipa::path(get, path = "/tokens", tag = "access", responses((status = OK, body = Tokens)))]
 pub(super) async fn tokens(State(api): State<Api>) -> Result<Json<Tokens>, Error> {
     api.controller.catch_up().await?;
-    let mut tokens: Vec<_> = api.controller.access(|access| access.tokens().cloned().collect());
-    tokens.sort_by(|a, b| a.name.cmp(&b.name));
-    let tokens = tokens.into_iter().map(|token| Token {
-        expired: token.has_expired(api.controller.now()),
+    let mut tokens = api.controller.access(|access| {
+        Vec::from_iter(access.tokens().map(|token| {
+            access.token_in_effect(&token.digest).map_or_else(|| (token.clone(), true), |left| (left, false))
+        }))
+    });
+    tokens.sort_by(|a, b| a.0.name.cmp(&b.0.name));
+    let tokens = tokens.into_iter().map(|(token, has_ended)| Token {
+        expired: has_ended || token.has_expired(api.controller.now()),
         expires_at: token.terms.expires_at,
         customer: token.terms.customer,
         groups: token.terms.groups,

@@ -264,10 +264,11 @@ fn describe(rule: &Rule, live: &Live) -> String {
         Mitigation::Divert => "which diverts it to a scrubbing centre".into(),
         Mitigation::Blackhole => "a blackhole that drops all of its traffic".into(),
     };
-    let in_reach = live.edges_total.saturating_sub(live.edges_unreachable);
-    let lacking = match in_reach.saturating_sub(live.edges_installed) {
-        0 => String::new(),
-        count => format!("; {count} of {} edges lack it", live.edges_total),
+    let lacking = match [live.edges_total, live.edges_unreachable, live.edges_installed] {
+        [Some(all), Some(away), Some(with)] if all > away + with => {
+            format!("; {} of {all} edges lack it", all - away - with)
+        }
+        _ => String::new(),
     };
     let outlook = match &live.held {
         Some(held) => format!("it stays because {held}"),
@@ -308,29 +309,30 @@ impl Facts {
         let mut rules: Vec<_> = rules.collect();
         rules.sort_by_key(|(rule, live)| {
             let is_blackhole = rule.mitigation == Mitigation::Blackhole;
-            std::cmp::Reverse((live.edges_installed > 0, is_blackhole, rule.target.prefix_len()))
+            std::cmp::Reverse((live.edges_installed > Some(0), is_blackhole, rule.target.prefix_len()))
         });
         let (_, first) = rules.first()?;
+        let (installed, unreachable) = (first.edges_installed?, first.edges_unreachable?);
         let has_changed = rules.iter().any(|(rule, _)| self.changed.contains(&rule.target));
         let protocols = Vec::from_iter(self.in_part.protocols().map(|it| it.name())).join(",");
         let partly = format!("blocked in part ({protocols})");
-        let state = match (first.edges_installed, first.edges_unreachable) {
+        let state = match (installed, unreachable) {
             (0, _) if !self.in_part.is_empty() => &partly,
             (0, 0) if has_changed => "perhaps blocked by an earlier filter, and not yet",
             (0, 0) => "not yet blocked",
             (0, _) => "perhaps blocked",
             _ => "blocked",
         };
-        let unknown = match first.edges_unreachable {
+        let unknown = match unreachable {
             0 => String::new(),
             count => format!(
                 "; {count} of {} edges cannot be reached, and what they drop is unknown",
-                first.edges_total
+                first.edges_total?
             ),
         };
         let each = Vec::from_iter(rules.iter().map(|(rule, live)| describe(rule, live)));
         Some((
-            first.edges_installed > 0 || !self.in_part.is_empty(),
+            installed > 0 || !self.in_part.is_empty(),
             format!("{state} by {}{unknown}", each.join("; there is also ")),
         ))
     }

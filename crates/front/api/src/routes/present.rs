@@ -63,6 +63,7 @@ impl Moment {
             let Present { seen, dropping, offered, load } = attacks.present(rule);
             let is_limited = rule.filter.actions()[1] != Action::Drop;
             let had_it = self.unreachable.iter().filter(|(_, version)| *version >= Some(rule.version));
+            let edges_installed = view.edges.0.saturating_sub(had_it.count());
             Live {
                 attack_id: attacks.record_of(rule),
                 limit: view.limit.map(Rate::from),
@@ -81,9 +82,10 @@ impl Moment {
                 quiet_seconds: view.quiet_seconds,
                 hold_seconds: rule.hold_seconds,
                 held: view.held.as_ref().map(ToString::to_string),
-                edges_installed: view.edges.0.saturating_sub(had_it.count()),
-                edges_unreachable: self.unreachable.len(),
-                edges_total: view.edges.1,
+                edges_installed: Some(edges_installed),
+                edges_unreachable: Some(self.unreachable.len()),
+                edges_total: Some(view.edges.1),
+                unconfirmed: !rule.is_alert() && edges_installed == 0 && !self.unreachable.is_empty(),
             }
         });
         Rule { state, installed_at: view.installed_at, live, ..Rule::recorded(rule) }

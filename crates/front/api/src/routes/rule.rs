@@ -224,10 +224,12 @@ pub struct Live {
     pub hold_seconds: Option<u32>,
     /// Why quiet seconds are not being counted.
     pub held: Option<String>,
-    /// The enforcers in reach that have its filter. What the unreachable ones hold is unknown.
-    pub edges_installed: usize,
-    pub edges_unreachable: usize,
-    pub edges_total: usize,
+    /// The enforcers in reach that have its filter. What the unreachable ones hold is unknown. A customer gets null for these counts.
+    pub edges_installed: Option<usize>,
+    pub edges_unreachable: Option<usize>,
+    pub edges_total: Option<usize>,
+    /// No enforcer in reach has its filter, and some cannot be reached.
+    pub unconfirmed: bool,
 }
 
 impl Rule {

@@ -29,7 +29,7 @@ export function ruleState(rule) {
     divert: "diverted",
     blackhole: "blackholed",
   };
-  if (rule.live?.edges_unreachable && !rule.live.edges_installed) return state("warn", "unknown");
+  if (rule.live?.unconfirmed) return state("warn", "unknown");
   if (rule.simulated) {
     return state("warn", `${done[rule.mitigation]} (${rule.simulated === "all" ? "" : "partly "}simulated)`);
   }

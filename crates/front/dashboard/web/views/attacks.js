@@ -189,7 +189,7 @@ function currentPanel(tabs, page, order) {
       [sorts("Bits", "bits"), (rule) => offered(rule, "bytes"), "num"],
       ["Limit", load, "num"],
       ["Dropped", (rule) => (rule.state === "alert" ? UNKNOWN : dropping(rule.live, "packets")), "num"],
-      ["Edges", edgeCount, "num"],
+      !live.customer && ["Edges", edgeCount, "num"],
       ["Outlook", outlook, "prose"],
       live.operator && ["", withdraw],
     ],

@@ -106,6 +106,12 @@ impl Run {
             let shown = json.map_or(part.into(), |it| without_filters(it).to_string());
             let leak = secrets.iter().find(|it| shown.contains(*it));
             assert_eq!(leak, None, "customer {customer} asked {request}, and got {part}");
+            for count in ["installed", "unreachable", "total"].map(|it| format!("\"edges_{it}\":")) {
+                assert!(
+                    shown.split(&count).skip(1).all(|it| it.starts_with("null")),
+                    "{request} shows {count}"
+                );
+            }
         }
     }
 

@@ -127,8 +127,20 @@ fn an_alert_goes_to_the_next_owner_of_its_target_and_hooks_are_told_so_without_t
 }
 
 #[test]
-#[should_panic(expected = "hooks give bolt the flood that acme got")]
-fn known_issue_hooks_give_a_flood_that_is_proved_as_its_target_changes_hands_to_the_next_owner() {
+fn a_customer_who_gets_anothers_name_does_not_get_its_incident() {
+    let mut log = Log::new();
+    log.alert(Class::Udp, 0);
+    let incident = log.attacks()[0].incident.clone().unwrap();
+    log.ledger.give_name("acme", 106);
+    log.after(5).apply(&Command::HandOver);
+    assert!(log.ledger.is_incident_open(&incident));
+    log.after(1).apply(&Command::HandOver);
+    assert!(!log.ledger.is_incident_open(&incident));
+    assert!(log.ledger.gravity_of(&incident).is_some(), "its alert still pages");
+}
+
+#[test]
+fn hooks_do_not_give_a_flood_that_is_proved_as_its_target_changes_hands_to_the_next_owner() {
     let mut log = Log::new();
     log.give_to("bolt");
     log.after(1).alert(Class::Udp, 0);
