@@ -446,6 +446,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A replica on a new disk took over ten seconds to be ready](pledge-to-a-dead-life.md)
 - [Replacing disks in turn lost seconds of attack records](refills-lost-a-records-incomplete-seconds.md)
 - [Wrong clocks deleted every attack record](wrong-clocks-delete-attack-records.md)
+- [A controller with a full disk recorded no attacks, and nothing said so](full-disk-raised-no-alert-on-records.md)
 
 ## Restores and upgrades
 

@@ -79,15 +79,15 @@ class Sinks(threading.Thread):
 
 
 class Prometheus:
-    """Scrapes the cluster, and evaluates monitoring/alerts.yml of the current folder, every two seconds."""
+    """Scrapes the cluster, and evaluates monitoring/alerts.yml of the current folder."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, every="2s"):
         rules = os.path.abspath("monitoring/alerts.yml")
         os.path.exists(rules) or broken("run this from the project's root")
         with open(cluster.root + "/targets.json", "w") as out:
             out.write(cluster.cli("nodes", "--prometheus"))
         with open(cluster.root + "/prometheus.yml", "w") as out:
-            out.write(f"global: {{scrape_interval: 2s, evaluation_interval: 2s}}\nrule_files: ['{rules}']\n"
+            out.write(f"global: {{scrape_interval: {every}, evaluation_interval: 2s}}\nrule_files: ['{rules}']\n"
                       f"scrape_configs: [{{job_name: floodwall, file_sd_configs: [{{files: [targets.json]}}]}}]\n")
         self.process = subprocess.Popen(["prometheus", f"--config.file={cluster.root}/prometheus.yml", "--web.listen-address=127.0.0.1:9090",
                                          f"--storage.tsdb.path={cluster.root}/tsdb"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)

@@ -16,9 +16,12 @@ use crate::Clock;
 #[derive(Clone)]
 pub struct Monitor(Arc<Shared>);
 
+type Trouble = Box<dyn Fn() -> Option<&'static str> + Send>;
+
 struct Shared {
     ready: Gauge,
     conditions: Mutex<Vec<Box<dyn Fn() -> bool + Send>>>,
+    troubles: Mutex<Vec<Trouble>>,
     registry: Mutex<Registry>,
     detail: Mutex<Arc<str>>,
 }
@@ -29,7 +32,13 @@ impl Default for Monitor {
         let mut registry = Registry::with_prefix("floodwall");
         registry.register("ready", "Whether the node has caught up and serves", ready.clone());
         let (conditions, detail) = (Mutex::default(), Mutex::new("{}".into()));
-        Self(Arc::new(Shared { ready, conditions, registry: registry.into(), detail }))
+        Self(Arc::new(Shared {
+            ready,
+            conditions,
+            troubles: Mutex::default(),
+            registry: registry.into(),
+            detail,
+        }))
     }
 }
 
@@ -50,6 +59,15 @@ impl Monitor {
     /// Lets a part that runs beside the role's own loop have a say in each later [`Self::set_ready`].
     pub fn require(&self, condition: impl Fn() -> bool + Send + 'static) {
         self.0.conditions.lock().unwrap().push(Box::new(condition));
+    }
+
+    /// Lets such a part say what is wrong with it.
+    pub fn add_trouble(&self, trouble: impl Fn() -> Option<&'static str> + Send + 'static) {
+        self.0.troubles.lock().unwrap().push(Box::new(trouble));
+    }
+
+    pub fn trouble(&self) -> Option<&'static str> {
+        self.0.troubles.lock().unwrap().iter().find_map(|trouble| trouble())
     }
 
     pub fn is_ready(&self) -> bool {

@@ -83,8 +83,10 @@ pub struct Attacks {
     /// For each peer, a time before which no attack ended that has yet to be copied from it.
     pub(crate) copied_before: Mutex<BTreeMap<NodeName, Time>>,
     pub(crate) disk: Disk,
-    /// One while the disk has no room for more records.
-    pub(crate) full: Gauge,
+    /// The records have taken their share of the disk.
+    pub(crate) is_full: AtomicBool,
+    /// One while the latest records could not be saved.
+    unsaved: Gauge,
 }
 
 impl Attacks {
@@ -101,7 +103,8 @@ impl Attacks {
             has_lost: false.into(),
             copied_before: Mutex::default(),
             disk: peers.disk.clone(),
-            full: Gauge::default(),
+            is_full: false.into(),
+            unsaved: Gauge::default(),
         })
     }
 
@@ -109,8 +112,12 @@ impl Attacks {
     pub fn register(self: &Arc<Self>, monitor: &Monitor) {
         let attacks = self.clone();
         monitor.require(move || attacks.has_caught_up());
-        let help = "Whether the disk is too full for this controller to record attacks";
-        monitor.register("attack_records_full", help, self.full.clone());
+        let help = "Whether this controller cannot record attacks, because its disk is full or failing";
+        monitor.register("attack_records_full", help, self.unsaved.clone());
+        let unsaved = self.unsaved.clone();
+        monitor.add_trouble(move || {
+            (unsaved.get() == 1).then_some("its disk is full or failing, so it records no attacks")
+        });
     }
 
     /// Whether this controller has copied what the others had recorded when it started.
@@ -209,7 +216,7 @@ impl Attacks {
             tracing::warn!(?error, "cannot use the record of attacks");
             if error.is_damage() && database.set_aside(&error).await.is_ok() {
                 self.has_lost.store(true, Ordering::Relaxed);
-                self.full.set(0);
+                self.is_full.store(false, Ordering::Relaxed);
                 self.open(&database).await;
             }
         }
@@ -226,12 +233,14 @@ impl Attacks {
     /// Returns what [`store::merge`] does.
     pub(crate) async fn save(&self, records: Vec<Record>) -> Option<Vec<(IpNet, RuleId)>> {
         if records.is_empty() {
-            Some(Vec::new())
-        } else if self.full.get() == 1 {
-            None
-        } else {
-            self.on_disk(|database| store::merge(database, records)).await
+            return Some(Vec::new());
         }
+        let saved = match self.is_full.load(Ordering::Relaxed) {
+            true => None,
+            false => self.on_disk(|database| store::merge(database, records)).await,
+        };
+        self.unsaved.set(saved.is_none().into());
+        saved
     }
 
     pub(crate) fn handle_peer(self: &Arc<Self>, peer: NodeName, bytes: &[u8]) {

@@ -139,7 +139,7 @@ async fn tidy(attacks: &Attacks, copied_to: &mut BTreeMap<NodeName, Time>) -> Op
     if is_full {
         tracing::error!("the disk is nearly full; recording no more attacks until there is room");
     }
-    attacks.full.set(is_full.into());
+    attacks.is_full.store(is_full, Ordering::Relaxed);
     Some(())
 }
 

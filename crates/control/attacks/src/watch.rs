@@ -62,7 +62,7 @@ impl Attacks {
         let is_up = |replica: &Member| controller.is_up(&replica.name);
         controller.has_true_time()
             && controller.leader().is_some()
-            && self.full.get() == 0
+            && !self.is_full.load(std::sync::atomic::Ordering::Relaxed)
             && (0..plans.newest().shards)
                 .all(|shard| plans.newest().replicas(shard).map(is_up).max() != Some(false))
     }

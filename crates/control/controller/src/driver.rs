@@ -237,7 +237,8 @@ impl Driver {
         self.has_served |= plans.as_ref().is_some_and(|plans| !(self.has_new_files && is_imminent(plans)));
         let trouble = self.handle.trouble().map(|trouble| trouble.to_string());
         env.monitor.set_ready(self.has_served && trouble.is_none());
-        let trouble = trouble.or(self.shed_at.map(|_| OVERLOADED.into()));
+        let trouble =
+            trouble.or(env.monitor.trouble().or(self.shed_at.map(|_| OVERLOADED)).map(String::from));
         env.monitor.set_detail(&Detail { leader, caught_up: self.caught_up, trouble });
         plans.iter().for_each(|plans| self.relay.handle_tick(plans.newest(), &env.net));
         drop(plans);

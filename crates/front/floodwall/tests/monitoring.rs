@@ -59,6 +59,10 @@ fn every_alert_has_a_runbook_entry_and_a_test() {
     assert_eq!(alert_names(), entries);
     let tests = include_str!("../../../../monitoring/alerts.test.yml");
     assert!(entries.iter().all(|name| tests.contains(&format!("alertname: {name}\n"))));
+    let scripts = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../regressions/alerts")).unwrap();
+    let scripts = String::from_iter(scripts.filter_map(|it| fs::read_to_string(it.unwrap().path()).ok()));
+    let uncaused = entries.iter().find(|name| !scripts.contains(&format!(" {name}=")));
+    assert_eq!(uncaused, None, "no script causes this alert on real processes");
 }
 
 #[test]
