@@ -9,7 +9,9 @@ Operators post a BGP edge's drop counters, often with one program for each route
 A post did not say whose it was.
 
 - One poller that posts eight times a second under a pulsing flood can send the same bodies at the same times as eight late pollers under a steady one. The first has a higher peak.
-- Pollers of which one dies in mid-flood can send the same as pollers whose flood ends while their loops slow by one poller's share. The first are owed a hold, and the second an end, so any choice fails one of them.
+- Pollers of which one dies in mid-flood can send the same as pollers whose flood ends while their loops slow by one poller's share. They can also send the same as one program that makes a request for each router with drops, when one router's drops end. The first are owed a hold, and the others an end. The rule is held, which is the safe side (`a_program_that_posts_less_while_other_drops_go_on_is_taken_for_two_of_which_one_has_stopped`).
+- That program sends two requests with drops each second, and one empty list once the flood is over. Two pollers send the same if one dies just as the last of the other's drops end, or if it began to post only in this flood. Here the rule ends, since a hold would make it ten minutes late after every flood for a program that follows the manual of 0.6.0 (`a_program_that_posts_for_each_router_with_drops_is_not_missed_when_they_end`). This is not the safe side. Names avoid it.
+- At an edge that exports its drops, a router that has never had a poller looks like a filter that misses. So does one whose poller had been gone for ten minutes when the enforcer restarted, which is how a poller is retired. The rule is widened.
 
 ## Options
 
@@ -28,9 +30,20 @@ A simulated edge reports for itself, so it keeps one exact series.
 
 ## Many unnamed pollers
 
-An unnamed series has lost a poller if its posts have been fewer for 30 s, by half a poller's and by a twentieth. `pollers::tests` shows that for 2 to 12 pollers. One run of the same posts for 2 to 40 pollers noticed the loss for every count up to 21 with no jitter, up to 17 with 150 ms, and up to 15 with 300 ms. It noticed none above 21.
+At first an unnamed series had lost a poller if its posts were fewer for 30 s, by half a poller's and by a twentieth. The twentieth allowed for pollers that post together and fall into one five-second stretch or the next as a body. It hid a death among more than 15 to 21 pollers, depending on their jitter.
 
-So twenty punctual pollers that slow by a twentieth hold their rules, though these should end. Of thirty, one can die unnoticed, and on real processes its rule then ended in mid-flood. That is the unsafe side, and it is an open bug. Without the twentieth, thirty loops that drift by a sixtieth would hold every rule of their edge for ten minutes. That was not tried. Names avoid both faults.
+Each post now counts evenly over the second after it, so a stretch has the same count at any phase, and the twentieth is gone. `pollers::tests` finds one death among 2 to 50 pollers with up to 300 ms of jitter and no false alarm, and among 400 that post together. The price is that thirty loops which slow by a sixtieth hold their rules for ten minutes.
+
+## When a count is complete
+
+A count is complete while every poller that the enforcer knows of is posting. Only a complete count proves a miss, and one short stretch is enough to doubt it. For quiet, an unnamed poller may be away for 30 s, since on its return it posts what it dropped meanwhile. After ten minutes a poller holds no rule, as promised, but its drops are no better known, so it still forbids a miss.
+
+| how to know the pollers after a restart | outcome |
+| --- | --- |
+| Hold every older rule for ten minutes. | Every restart would make rules late. Not built. |
+| Believe only named pollers for a miss. | A lone unnamed poller's zeros would widen nothing. Not built. |
+| Save them on the enforcer's disk. | Chosen. It survives a restart of the whole cluster. |
+| Report their number, and have controllers doubt a new life that knows fewer. | Chosen too, for an old or empty disk. It lasts ten minutes. |
 
 ## One program that posts less
 
@@ -45,8 +58,4 @@ A program may make a request for each router that has drops, and one empty reque
 
 Two things show a death. Empty lists come from fewer pollers than there surely were, which is those with empty lists and one more for any drops. Or posts were lacking before the drops ended, and no earlier time without drops had counted the pollers.
 
-Three cases remain, in each of which one program and several can send the same posts.
-
-- A program that posts less while other drops go on, or that slows down, holds its edge's rules for up to ten minutes.
-- So does one whose routers' drops end over ten seconds apart, if it has had no ten seconds without drops in the last ten minutes.
-- A poller's death is missed if it had never been counted without drops, another poller had drops too, and those have all ended. If none had been counted, the death must also be within 15 s of that end.
+Where those signs are wrong, one program and several send [the same posts](#what-cannot-be-told-apart).

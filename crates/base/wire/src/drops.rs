@@ -27,6 +27,8 @@ pub struct Drops {
     pub counting: Counting,
     /// The counters are those of real packets, so what they lack has not been dropped.
     pub is_measured: bool,
+    /// The pollers that the enforcer waits for, and the second in which it started. One that has lost its disk knows too few.
+    pub pollers: (Headcount, Epoch),
     pub can_blackhole: bool,
     pub filters: Vec<Dropped>,
     /// The targets of filters that may have dropped any amount, unseen by counters and by flow export.
@@ -38,6 +40,30 @@ impl Drops {
     pub fn provisional(&self) -> Self {
         let filters = self.filters.iter().filter(|dropped| dropped.is_provisional).cloned().collect();
         Self { filters, uncounted: self.uncounted.clone(), ..*self }
+    }
+}
+
+/// A number of pollers, in hundredths. Those that have no name are counted by their posts, so it need not be whole.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Headcount(u32);
+
+impl Headcount {
+    const ONE: u32 = 100;
+
+    pub fn of(pollers: f64) -> Self {
+        Self((pollers * f64::from(Self::ONE)).round() as u32)
+    }
+
+    pub fn pollers(self) -> f64 {
+        f64::from(self.0) / f64::from(Self::ONE)
+    }
+
+    pub fn lacks_one_of(self, expected: Self) -> bool {
+        expected.0.saturating_sub(self.0) >= Self::ONE / 2
+    }
+
+    pub fn is_about(self, other: Self) -> bool {
+        self.0.abs_diff(other.0) <= Self::ONE / 10
     }
 }
 

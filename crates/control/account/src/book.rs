@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
-use floodwall_model::{Epoch, Missing, Volume};
+use floodwall_model::{ClassSet, Epoch, Missing, Volume};
 use floodwall_wire::drops::{Dropped, Total};
 use floodwall_wire::reading::{Carriers, Export};
 use ipnet::IpNet;
@@ -95,7 +95,7 @@ pub(crate) struct Book {
 
 impl Book {
     /// Returns false if it has just had the same reading, as it does from two of three replicas.
-    pub(crate) fn read(&mut self, epoch: Epoch, export: Export) -> bool {
+    pub(crate) fn read(&mut self, epoch: Epoch, export: Export, now: Epoch) -> bool {
         let Export { own, more, inner_attacks, judged, hit, judged_hit, lacking, lacks_senders, busiest } =
             &export;
         let lacks = (lacking.map(f32::to_bits), lacks_senders);
@@ -108,7 +108,12 @@ impl Book {
             self.surely_read =
                 if epoch == self.surely_read.end { self.surely_read.start } else { epoch }..epoch + 1;
         }
-        self.entries.open(epoch).read(export);
+        let entry = self.entries.open(epoch);
+        let before = entry.export.as_ref().map_or(Volume::ZERO, |it| it.own.sum(ClassSet::ALL));
+        if !own.sum(ClassSet::ALL).within(before) {
+            entry.rose_for = now - epoch;
+        }
+        entry.read(export);
         self.entries.pack_before(epoch);
         true
     }

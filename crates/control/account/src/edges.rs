@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use fixedbitset::FixedBitSet;
 use floodwall_model::{Epoch, Mitigation, NodeName, Plan, Role};
-use floodwall_wire::drops::{Drops, KEPT_SECONDS};
+use floodwall_wire::drops::{Drops, Headcount, KEPT_SECONDS};
 use floodwall_wire::edge::Counting;
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
@@ -26,6 +26,22 @@ struct Edge {
     /// The recent seconds in which some controller was in touch with it, and the last one before those.
     met: RangeSet<Epoch>,
     asked_in: Epoch,
+    /// As in its newest report that had forgotten none, and that report's second.
+    pollers: ((Headcount, Epoch), Epoch),
+}
+
+impl Edge {
+    /// Returns false if the enforcer has restarted, and no longer knows of a poller that it should still wait for.
+    fn follow_pollers(&mut self, drops: &Drops) -> bool {
+        let (((before, life), known_in), (now, its_life)) = (self.pollers, drops.pollers);
+        let has_forgotten = its_life != life
+            && now.lacks_one_of(before)
+            && (0..DOUBTED_SECONDS).contains(&(drops.epoch - known_in));
+        if !has_forgotten && drops.epoch > known_in {
+            self.pollers = (drops.pollers, drops.epoch);
+        }
+        !has_forgotten
+    }
 }
 
 /// The edges that have reported all of one second, by their numbers.
@@ -184,9 +200,13 @@ impl Edges {
         }
         edge.taken.insert(drops.epoch..drops.epoch + 1);
         edge.met.insert(drops.epoch..drops.epoch + 1);
-        if drops.is_whole {
+        let knows_pollers = edge.follow_pollers(drops);
+        let is_exported = matches!(drops.counting, Counting::Exported | Counting::OnlyExported);
+        if drops.is_whole && (knows_pollers || is_exported) {
             let new = || Roll { silent: self.blank.silent.clone(), ..Roll::default() };
-            self.rolls.entry(drops.epoch).or_insert_with(new).add(number, drops);
+            let roll = self.rolls.entry(drops.epoch).or_insert_with(new);
+            roll.add(number, drops);
+            roll.is_unmeasured |= !knows_pollers;
         }
         Some(number)
     }

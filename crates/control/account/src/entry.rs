@@ -56,6 +56,8 @@ impl Counted {
 pub(crate) struct Entry {
     /// All replicas' readings together.
     pub(crate) export: Option<Box<Export>>,
+    /// For how many seconds after its own its export went on rising.
+    pub(crate) rose_for: Epoch,
     pub(crate) counted: SmallVec<[Counted; 1]>,
     /// What each shard has seen going to its rows inside the target.
     pub(crate) inner_rows: Vec<(ShardId, ByClass)>,

@@ -53,7 +53,7 @@ impl Account {
             if export.lacking != Some(0.0) {
                 book.missing = Some((list.clone(), missing));
             }
-            if book.read(epoch, export) {
+            if book.read(epoch, export, self.now) {
                 mark(&mut self.queues, target, book, Changed::of([epoch]));
             }
             match carriers {

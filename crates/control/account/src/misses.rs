@@ -4,7 +4,7 @@
 //! the last word. A miss costs a service its traffic, so it must be proved: the least that the filter owed is compared with the
 //! most that was dropped of the same packets. An edge that does not count, or has not reported, may have dropped all the rest.
 
-use floodwall_model::{Class, ClassLimit, ClassSet, Epoch, MOST_LINK_BYTES, Volume};
+use floodwall_model::{Class, ClassLimit, ClassSet, Epoch, MOST_LINK_BYTES, Protocol, Volume};
 use ipnet::IpNet;
 
 use crate::{Account, REPORTED_SECONDS, Second, Terms};
@@ -103,12 +103,18 @@ fn falls_short(seconds: &[Tally], later: Volume, on: ClassLimit) -> bool {
         && load(seen.less(owed.times(share))) > 1.0
 }
 
+fn with_and_without_tcp(on: ClassLimit) -> [ClassSet; 2] {
+    [on.classes, on.classes.without(Protocol::Tcp.classes())]
+}
+
 /// The seconds in a row in which every edge had a filter and counted.
 struct Run {
     on: ClassLimit,
     patience: usize,
     /// The one that is judged and those before it, the newest first.
     past: Vec<Gauged>,
+    /// How many of those owe drops. A record of the others may hold packets from before the run, spread over them.
+    owing: usize,
     /// Those since, the oldest first.
     since: Vec<Gauged>,
 }
@@ -133,20 +139,34 @@ impl Run {
     }
 
     fn proves(&self, classes: ClassSet) -> bool {
-        let (past, is_short) =
-            (self.tallies(classes), |it: &Tally| falls_short(&[*it], Volume::ZERO, self.on));
-        past.get(..self.patience).is_some_and(|latest| latest.iter().all(is_short))
-            && falls_short(&past, self.dropped_later(classes), self.on)
+        self.is_proved_by(&self.tallies(classes), classes)
+    }
+
+    fn is_proved_by(&self, past: &[Tally], classes: ClassSet) -> bool {
+        let (owing, earlier) = past.split_at(self.owing);
+        let beside = earlier.iter().map(|it| it.dropped).sum::<Volume>() + self.dropped_later(classes);
+        let is_short = |it: &Tally| falls_short(&[*it], Volume::ZERO, self.on);
+        owing.get(..self.patience).is_some_and(|latest| latest.iter().all(is_short))
+            && falls_short(owing, beside, self.on)
+    }
+
+    /// The classes that prove a miss together. Merged segments can explain a lack of packets only in TCP.
+    fn short_classes(&self) -> Option<ClassSet> {
+        let [all, others] = with_and_without_tcp(self.on);
+        let by_packets =
+            || Vec::from_iter(self.tallies(all).iter().map(|it| Tally { may_count_fewer: false, ..*it }));
+        if self.proves(all) {
+            return Some(all);
+        }
+        (self.proves(others) && self.is_proved_by(&by_packets(), all)).then_some(others)
     }
 
     /// An edge may count a packet in another class than the export does, so only all classes together prove a miss. It is put down
     /// to each class that proves one by itself, or else to the fewest of those that lack the most drops.
     fn missed(&self) -> Option<ClassSet> {
-        if !self.proves(self.on.classes) {
-            return None;
-        }
+        let short = self.short_classes()?;
         let owed = |class: Class| self.past[0].tally(class.into(), self.on).owed;
-        let mut hit = Vec::from_iter((self.on.classes & self.past[0].own.stopped).iter());
+        let mut hit = Vec::from_iter((short & self.past[0].own.stopped).iter());
         let alone = ClassSet::from_iter(hit.iter().copied().filter(|it| self.proves((*it).into())));
         if !alone.is_empty() {
             return Some(alone);
@@ -176,17 +196,33 @@ impl Account {
         let newest = self.gauged(target, &[], last)?;
         let patience = newest.own.gauge?.patience();
         let limits = terms.ceilings.iter().filter(|it| it.each.is_none()).map(|it| it.on);
-        let doubted = limits.filter(|on| falls_short(&[newest.tally(on.classes, *on)], Volume::ZERO, *on));
+        let doubted = limits.filter(|on| {
+            with_and_without_tcp(*on)
+                .iter()
+                .any(|it| falls_short(&[newest.tally(*it, *on)], Volume::ZERO, *on))
+        });
         let each = doubted.filter_map(|on| {
             let inside = inside();
             let gauged = |epoch| self.gauged(target, &inside, epoch);
             let since = Vec::from_iter((last + 1..=self.now).map_while(gauged));
             let counted_through =
                 Some(last + since.len() as Epoch).filter(|it| *it >= self.now - REPORTED_SECONDS)?;
-            let past = (last - SPREAD_SECONDS..=last).rev().map_while(gauged).collect();
-            Some(Miss { classes: Run { on, patience, past, since }.missed()?, counted_through })
+            let past = Vec::from_iter((last - SPREAD_SECONDS..=last).rev().map_while(gauged));
+            let owing = past.len().saturating_sub(self.reach(target, last - past.len() as Epoch));
+            Some(Miss { classes: Run { on, patience, past, owing, since }.missed()?, counted_through })
         });
         each.reduce(|all, it| Miss { classes: all.classes | it.classes, ..all })
+    }
+
+    /// Over how many later seconds a flow cache may have spread the packets of one in which the filter owed nothing. A record
+    /// ends before it arrives. One that came on time is too short to fake a miss.
+    fn reach(&self, target: IpNet, epoch: Epoch) -> usize {
+        let unowing =
+            (epoch - SPREAD_SECONDS..=epoch).rev().find(|it| self.gauged(target, &[], *it).is_none());
+        let Some(unowing) = unowing else { return 0 };
+        let late = Some(self.second(target, unowing).entry.rose_for)
+            .filter(|it| *it > Gauge::Read.patience() as Epoch);
+        late.map_or(0, |it| (unowing + it - epoch).max(0) as usize)
     }
 
     /// `None` unless the drops have an upper bound.

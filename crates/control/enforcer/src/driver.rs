@@ -19,6 +19,7 @@ use crate::binding::Binding;
 use crate::edge::{Keeper, holds};
 use crate::installed::Installed;
 use crate::metrics::Metrics;
+use crate::pollers::Pollers;
 use crate::store::{Saved, Store};
 use crate::wanted::{Authority, Order, Wanted};
 
@@ -39,8 +40,9 @@ pub async fn start(
     env: Env,
     in_files: Settings,
 ) -> Result<(Handle, impl Future<Output = Infallible>), DiskError> {
-    let (store, saved, bound) = Store::open(&env.disk, env.lineage).await?;
+    let (store, saved, bound, roster) = Store::open(&env.disk, env.lineage).await?;
     let mut installed = Installed::new(Binding::new(bound.clone(), in_files));
+    installed.pollers = Pollers::resume(roster, env.clock.instant());
     let saved = saved.map(|saved| {
         for (filter, installed_at) in &saved.filters {
             if let Some(at) = installed_at.filter(|_| holds(&installed.binding.settings, filter)) {
@@ -72,6 +74,7 @@ async fn run(
     let (orders, for_edge) = mpsc::unbounded_channel();
     let (done, news) = watch::channel(());
     let binding = bind(handle.clone(), store.clone(), bound, news.clone());
+    let roster = keep_roster(handle.clone(), store.clone());
     let driver = Driver {
         is_saved: true,
         report_gap: report_gap(uplink.plans().newest()),
@@ -93,6 +96,7 @@ async fn run(
         never = driver.run(news) => never,
         never = keeper.run() => never,
         never = binding => never,
+        never = roster => never,
     }
 }
 
@@ -115,6 +119,20 @@ async fn bind(
             && store.save_binding(&new).await.is_ok()
         {
             saved = Some(new);
+        }
+    }
+    std::future::pending().await
+}
+
+/// Saves the pollers as they change, so that one which has stopped is still missed after a restart.
+async fn keep_roster(handle: Handle, store: Store) -> Infallible {
+    let present = || handle.installed().pollers.roster(handle.clock.instant());
+    let mut saved = present();
+    while matches!(handle.installed().binding.settings, Settings::Bgp(_)) {
+        handle.clock.sleep_until(handle.clock.instant() + SAVE_GAP).await;
+        let roster = present();
+        if !roster.is_like(&saved) && store.save_roster(roster.clone()).await.is_ok() {
+            saved = roster;
         }
     }
     std::future::pending().await

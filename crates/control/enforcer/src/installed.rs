@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use floodwall_config::edge::Settings;
-use floodwall_model::{Filter, Instant, Mitigation, Time, Volume};
+use floodwall_model::{Epoch, Filter, Instant, Mitigation, Time, Volume};
 use floodwall_wire::drops::{Drops, Scope};
 use floodwall_wire::edge::{Counting, EdgeReport, INSTALLATIONS, Lacks};
 use ipnet::IpNet;
@@ -48,6 +48,8 @@ pub(crate) struct Installed {
     unreported: usize,
     pub(crate) binding: Binding,
     pub(crate) pollers: Pollers,
+    /// The first that it has reported.
+    first_second: Option<Epoch>,
     /// The destinations of the routes that divert.
     pub(crate) diversions: BTreeSet<IpNet>,
     /// Why the edge cannot be set or read. While it cannot, its drops are unknown.
@@ -298,13 +300,18 @@ impl Installed {
             Settings::Simulated { .. } => false,
             Settings::Nftables {} => true,
             Settings::Bgp(_) => {
-                counting != Counting::Partial
-                    && self.pollers.is_any_heard(Of::Routers, instant)
-                    && self.pollers.missing(Of::Routers, instant).is_empty()
+                counting != Counting::Partial && self.pollers.are_all_heard(Of::Routers, instant)
             }
         };
-        let drops =
-            Drops { filters, counting, is_measured, uncounted: uncounted.into_iter().collect(), ..second };
+        let pollers = (self.pollers.headcount(instant), *self.first_second.get_or_insert(second.epoch));
+        let drops = Drops {
+            filters,
+            counting,
+            is_measured,
+            pollers,
+            uncounted: uncounted.into_iter().collect(),
+            ..second
+        };
         self.counters.keep(&drops);
         drops
     }

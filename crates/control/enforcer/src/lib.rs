@@ -4,6 +4,7 @@
 //! `driver` joins them to the node and to the back end in `edge`.
 
 mod binding;
+mod census;
 mod counters;
 mod driver;
 mod edge;

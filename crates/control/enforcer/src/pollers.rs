@@ -1,33 +1,35 @@
 //! Who posts counters to an edge, and whether all of them still do.
 //!
-//! Each may speak for one router, so one's post says nothing of another's drops. Those that give no name and share an address
-//! cannot be told apart. That one of them has stopped shows only in how many posts come. But one program may make a request
-//! for each router that has drops, so posts that end together with all drops need not have been other pollers'.
+//! Each may speak for one router, so one's post says nothing of another's drops. The edge's count is complete only while every
+//! poller that it knows of is posting. An incomplete count proves no miss. It proves no quiet either, for a filter whose drops
+//! the missing poller may have had, until that poller is given up.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
 use floodwall_model::Instant;
-use itertools::Itertools;
+use floodwall_wire::drops::Headcount;
+use serde::{Deserialize, Serialize};
+
+use crate::census::{Census, Expected};
 
 /// A poller has covered a second if it posted within this long of its end.
 pub(crate) const POSTED_WITHIN: Duration = Duration::from_secs(3);
 /// One that has been missing for this long no longer holds any rule.
-const DOUBTED: Duration = Duration::from_secs(600);
+pub(crate) const DOUBTED: Duration = Duration::from_secs(600);
 pub(crate) const MOST_POLLERS: usize = 4096;
-/// Posts are counted in stretches of this length.
-const STRETCH: Duration = Duration::from_secs(5);
-/// A poller has stopped if posts have been lacking in so many. That is half of a rule's hold.
-const LACKING_STRETCHES: usize = 6;
+/// One of several unnamed pollers holds rules once it has been missing for half of a hold. If it is back sooner, it posts what it
+/// has dropped meanwhile before any rule can have ended for lack of that.
+const NOTICED_AFTER: Duration = Duration::from_secs(30);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Of {
     Routers,
     Scrubber,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Poller {
     /// A simulated edge reports for itself.
     Edge,
@@ -43,104 +45,63 @@ pub(crate) struct Source {
     pub(crate) may_be_several: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-struct Stretch {
-    empty: u32,
-    with_drops: u32,
-    /// A bit for each of its seconds in which drops were posted.
-    dropping_seconds: u8,
-}
-
-impl Stretch {
-    fn posts(&self) -> u32 {
-        self.empty + self.with_drops
-    }
-
-    fn is_idle(&self) -> bool {
-        self.with_drops == 0
-    }
-
-    /// The same if each second's drops had come in one request.
-    fn merged(&self) -> Self {
-        Self { with_drops: self.dropping_seconds.count_ones(), ..*self }
-    }
-}
-
-/// The most posts in two stretches, at a pace that both kept up.
-fn usual(posts: impl Iterator<Item = u32>) -> u32 {
-    posts.tuple_windows().map(|(one, next)| 2 * one.min(next)).max().unwrap_or(0)
-}
-
-/// Whether two stretches lack half a poller's posts, and a twentieth of all, by which their pace may drift.
-fn falls_short(posts: u32, usual: u32) -> bool {
-    posts + (usual / 20).max(STRETCH.as_secs() as u32) <= usual
-}
-
 #[derive(Debug)]
-struct Heard {
+struct Known {
     source: Source,
+    /// When it last posted, or else when the enforcer started.
     last_at: Instant,
-    /// The present stretch, and when it began.
-    open: Stretch,
-    stretch_at: Instant,
-    /// The newest is first.
-    past: VecDeque<Stretch>,
+    /// When it first posted to this life of the enforcer.
+    first_at: Option<Instant>,
+    /// Set if it may be several.
+    census: Option<Census>,
 }
 
-impl Heard {
-    fn handle_post(&mut self, has_drops: bool, now: Instant) {
-        while now - self.stretch_at >= STRETCH {
-            self.stretch_at = self.stretch_at + STRETCH;
-            self.past.push_front(std::mem::take(&mut self.open));
-            self.past.truncate((DOUBTED.as_secs() / STRETCH.as_secs()) as usize - 1);
-            if self.have_only_drops_ended() {
-                self.past.iter_mut().for_each(|it| *it = it.merged());
-            }
-        }
-        if has_drops {
-            self.open.with_drops += 1;
-            self.open.dropping_seconds |= 1 << (now - self.stretch_at).as_secs();
-        } else {
-            self.open.empty += 1;
-        }
-        self.last_at = now;
+impl Known {
+    fn is_heard(&self, now: Instant) -> bool {
+        self.first_at.is_some() && now - self.last_at <= POSTED_WITHIN
     }
 
-    fn posts(&self) -> impl Iterator<Item = u32> {
-        self.past.iter().map(Stretch::posts)
+    fn is_given_up(&self, now: Instant) -> bool {
+        now - self.last_at >= DOUBTED
     }
+}
 
-    /// Whether all drops ended two stretches ago, with no sign that a poller has stopped. Empty lists come from as many as there
-    /// surely were. And either they had been counted by such lists before, or no post was lacking until the drops ended.
-    fn have_only_drops_ended(&self) -> bool {
-        if self.past.iter().position(|it| !it.is_idle()) != Some(2) {
-            return false;
-        }
-        let most = usual(self.posts());
-        let mut pairs = self.past.iter().rev().tuple_windows();
-        let counted_at =
-            pairs.position(|(one, next)| [one, next].iter().all(|it| it.is_idle() && it.empty > 0));
-        let uncounted =
-            usual(self.past.iter().rev().take(counted_at.unwrap_or(usize::MAX)).map(Stretch::posts));
-        let (now, at_the_end) = (self.posts().take(2).sum(), self.posts().skip(2).take(3).max().unwrap_or(0));
-        let are_too_few = falls_short(now, usual(self.past.iter().map(|it| it.merged().posts())));
-        let thinned_earlier = falls_short(now, uncounted) && falls_short(2 * at_the_end, most);
-        !are_too_few && !thinned_earlier
-    }
+/// The pollers that an enforcer waits for, as it saves them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Roster(BTreeMap<(Of, Poller), Option<Expected>>);
 
-    fn has_thinned(&self) -> bool {
-        let lately = self.posts().take(LACKING_STRETCHES).tuple_windows().map(|(one, next)| one + next).max();
-        self.source.may_be_several && falls_short(lately.unwrap_or(0), usual(self.posts()))
+impl Roster {
+    pub(crate) fn is_like(&self, other: &Self) -> bool {
+        let counts = |of: &Self| Vec::from_iter(of.0.values().flatten().flat_map(|it| [it.fewest, it.most]));
+        self.0.keys().eq(other.0.keys())
+            && std::iter::zip(counts(self), counts(other)).all(|(own, theirs)| own.is_about(theirs))
     }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Pollers {
-    heard: BTreeMap<(Of, Poller), Heard>,
+    known: BTreeMap<(Of, Poller), Known>,
     numbered: u64,
 }
 
 impl Pollers {
+    pub(crate) fn resume(roster: Roster, now: Instant) -> Self {
+        let mut pollers = Self::default();
+        for (poller, expected) in roster.0 {
+            pollers.enrol(poller, now).census = expected.map(|it| Census::resume(it, now));
+        }
+        pollers
+    }
+
+    fn enrol(&mut self, poller: (Of, Poller), now: Instant) -> &mut Known {
+        self.known.entry(poller).or_insert_with_key(|(_, poller)| {
+            self.numbered += 1;
+            let census = matches!(poller, Poller::Unnamed(_)).then(|| Census::new(now));
+            let source = Source { number: self.numbered, may_be_several: census.is_some() };
+            Known { source, last_at: now, first_at: None, census }
+        })
+    }
+
     /// `None` if there are too many.
     pub(crate) fn handle_post(
         &mut self,
@@ -148,36 +109,58 @@ impl Pollers {
         has_drops: bool,
         now: Instant,
     ) -> Option<Source> {
-        if !self.heard.contains_key(&poller) && self.heard.len() >= MOST_POLLERS {
-            return None;
+        if !self.known.contains_key(&poller) && self.known.len() >= MOST_POLLERS {
+            self.known.extract_if(.., |_, it| it.is_given_up(now)).next()?;
         }
-        let heard = self.heard.entry(poller).or_insert_with_key(|(_, poller)| {
-            self.numbered += 1;
-            let source =
-                Source { number: self.numbered, may_be_several: matches!(poller, Poller::Unnamed(_)) };
-            Heard { source, last_at: now, open: Stretch::default(), stretch_at: now, past: VecDeque::new() }
-        });
-        heard.handle_post(has_drops, now);
-        Some(heard.source)
+        let known = self.enrol(poller, now);
+        (known.last_at, known.first_at) = (now, known.first_at.or(Some(now)));
+        known.census.iter_mut().for_each(|it| it.handle_post(has_drops, now));
+        Some(known.source)
     }
 
     pub(crate) fn handle_time(&mut self, now: Instant) {
-        self.heard.retain(|_, heard| now - heard.last_at < DOUBTED);
+        self.known.values_mut().flat_map(|it| &mut it.census).for_each(|it| it.handle_time(now));
     }
 
-    fn of(&self, of: Of) -> impl Iterator<Item = &Heard> {
-        self.heard.iter().filter(move |((kind, _), _)| *kind == of).map(|(_, heard)| heard)
+    fn awaited(&self, now: Instant) -> impl Iterator<Item = (&(Of, Poller), Option<Expected>)> {
+        let all = self
+            .known
+            .iter()
+            .filter(move |((_, poller), it)| *poller != Poller::Edge && !it.is_given_up(now));
+        all.map(|(poller, it)| (poller, it.census.as_ref().map(Census::expected)))
+    }
+
+    pub(crate) fn roster(&self, now: Instant) -> Roster {
+        Roster(self.awaited(now).map(|(poller, expected)| (poller.clone(), expected)).collect())
+    }
+
+    /// How many it waits for.
+    pub(crate) fn headcount(&self, now: Instant) -> Headcount {
+        Headcount::of(self.awaited(now).map(|(_, it)| it.map_or(1.0, |it| it.most.pollers().max(1.0))).sum())
+    }
+
+    fn of(&self, of: Of) -> impl Iterator<Item = &Known> {
+        self.known.iter().filter(move |((kind, _), _)| *kind == of).map(|(_, known)| known)
     }
 
     pub(crate) fn is_any_heard(&self, of: Of, now: Instant) -> bool {
-        self.of(of).any(|heard| now - heard.last_at <= POSTED_WITHIN)
+        self.of(of).any(|it| it.is_heard(now))
     }
 
-    /// Those that are missing, each with for how long, if that is known.
+    /// Whether all are posting. The drops of one that has been given up are as unknown as before.
+    pub(crate) fn are_all_heard(&self, of: Of, now: Instant) -> bool {
+        self.is_any_heard(of, now)
+            && self.of(of).all(|it| it.is_heard(now) && it.census.as_ref().is_none_or(Census::is_full))
+    }
+
+    /// Those whose absence holds rules, each with the longest that it can have lasted, if it began in this life of the enforcer.
     pub(crate) fn missing(&self, of: Of, now: Instant) -> Vec<(Source, Option<Duration>)> {
-        let each = self.of(of).filter_map(|heard| match now - heard.last_at {
-            silence if silence > POSTED_WITHIN => Some((heard.source, Some(silence))),
-            _ => heard.has_thinned().then_some((heard.source, None)),
+        let each = self.of(of).filter(|it| !it.is_given_up(now)).filter_map(|known| {
+            let of_one =
+                known.census.as_ref().map(Census::absence).filter(|[least, _]| *least >= NOTICED_AFTER);
+            let of_all = (!known.is_heard(now)).then(|| now - known.last_at);
+            let absence = of_one.map(|[_, most]| most).max(of_all)?;
+            Some((known.source, known.first_at.filter(|first| absence <= now - *first).map(|_| absence)))
         });
         each.collect()
     }
@@ -185,6 +168,7 @@ impl Pollers {
 
 #[cfg(test)]
 pub(crate) mod tests {
+    use itertools::Itertools;
     use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
@@ -196,8 +180,10 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn one_of_up_to_twelve_unnamed_pollers_is_missed_within_a_hold_and_for_ten_minutes() {
-        for (count, jitter_ms, carriers) in itertools::iproduct!(2..=12, [0, 150, 300], [0, 1, 2, 12]) {
+    fn one_of_many_unnamed_pollers_is_missed_within_a_hold_and_for_ten_minutes() {
+        for (count, jitter_ms, carriers) in
+            itertools::iproduct!((2..=12).chain([20, 30, 50]), [0, 150, 300], [0, 1, 2, 12])
+        {
             let mut pollers = Pollers::default();
             for (ms, poller) in
                 turns(count, 800, jitter_ms).filter(|(ms, poller)| *ms < 100_000 || *poller != 0)
@@ -255,14 +241,58 @@ pub(crate) mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "its flood counts as quiet")]
-    fn known_issue_one_of_thirty_unnamed_pollers_is_missed() {
-        assert!(is_missed_after(&[(100, 1, 29), (55, 0, 29)]), "its flood counts as quiet");
+    fn one_of_hundreds_of_unnamed_pollers_that_post_together_is_missed() {
+        for others in [29, 99, 399] {
+            assert!(is_missed_after(&[(100, 1, others), (55, 0, others)]), "beside {others}");
+        }
+        assert!(!is_missed_after(&[(100, 1, 29), (55, 0, 30)]));
+    }
+
+    /// Two pollers of which one dies in mid-flood make the very same posts.
+    #[test]
+    fn a_program_that_posts_less_while_other_drops_go_on_is_taken_for_two_of_which_one_has_stopped() {
+        assert!(is_missed_after(&[(20, 0, 1), (30, 2, 0), (55, 1, 0)]));
+    }
+
+    /// Two pollers with names, or two without.
+    fn pairs() -> [[Poller; 2]; 2] {
+        [["a", "b"].map(|it| Poller::Named(it.into())), [Poller::Unnamed(None), Poller::Unnamed(None)]]
+    }
+
+    /// Whether the count is complete, and whether rules are held, after some have posted drops in each of these seconds.
+    fn after(pollers: &mut Pollers, posting: &[Poller], seconds: std::ops::Range<i64>) -> (bool, bool) {
+        let mut now = Instant(0);
+        for (second, poller) in seconds.cartesian_product(posting) {
+            now = Instant(second * 1_000_000);
+            pollers.handle_post((Of::Routers, poller.clone()), true, now);
+        }
+        (pollers.are_all_heard(Of::Routers, now), !pollers.missing(Of::Routers, now).is_empty())
     }
 
     #[test]
-    #[should_panic(expected = "its rules are held")]
-    fn known_issue_a_program_that_posts_less_while_other_drops_go_on_is_not_missed() {
-        assert!(!is_missed_after(&[(20, 0, 1), (30, 2, 0), (55, 1, 0)]), "its rules are held");
+    fn a_count_is_incomplete_from_ten_seconds_after_a_poller_stops_until_it_returns() {
+        for (both, stop) in pairs().into_iter().cartesian_product(12..17) {
+            let mut pollers = Pollers::default();
+            assert_eq!(after(&mut pollers, &both, 0..stop), (true, false));
+            assert!(!after(&mut pollers, &both[..1], stop..stop + 10).0);
+            assert_eq!(after(&mut pollers, &both[..1], stop + 10..2000), (false, false));
+            assert_eq!(after(&mut pollers, &both, 2000..2010), (true, false));
+        }
+    }
+
+    #[test]
+    fn a_restart_forgets_only_the_pollers_that_were_given_up() {
+        for (both, (restart, back, expected)) in pairs().into_iter().cartesian_product([
+            (22, 1, (false, true)),
+            (300, 1, (false, true)),
+            (300, 2, (true, false)),
+            (700, 1, (true, false)),
+        ]) {
+            let mut pollers = Pollers::default();
+            after(&mut pollers, &both, 0..20);
+            after(&mut pollers, &both[..1], 20..restart);
+            let mut pollers = Pollers::resume(pollers.roster(Instant(restart * 1_000_000)), Instant(0));
+            assert_eq!(after(&mut pollers, &both[..back], 0..30), expected, "{both:?} at {restart}");
+        }
     }
 }

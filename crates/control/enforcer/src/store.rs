@@ -1,5 +1,5 @@
 //! The last committed set, on disk, so that the edge keeps its rules while no controller answers; and the
-//! settings of the real edge that the enforcer is bound to.
+//! settings of the real edge that the enforcer is bound to, and the pollers that post its counters.
 
 use std::sync::Arc;
 
@@ -11,10 +11,13 @@ use redb::{Database, ReadableDatabase, TableDefinition, TableError, WriteTransac
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::pollers::Roster;
+
 const FORMAT: u32 = 3;
 const SAVED: Table = TableDefinition::new("rules");
 /// As JSON.
 const BINDING: Table = TableDefinition::new("binding");
+const POLLERS: Table = TableDefinition::new("pollers");
 
 type Table = TableDefinition<'static, (), &'static [u8]>;
 
@@ -34,15 +37,20 @@ impl Store {
     pub(crate) async fn open(
         disk: &Disk,
         lineage: Lineage,
-    ) -> Result<(Self, Option<Saved>, Option<Settings>), DiskError> {
+    ) -> Result<(Self, Option<Saved>, Option<Settings>, Roster), DiskError> {
         let file = ReopeningDatabase::new(disk.clone(), "rules", FORMAT);
         let all = |database: &Database| {
-            Ok((stamp::read(database)?, read(database, SAVED)?, read_binding(database)?))
+            Ok((
+                stamp::read(database)?,
+                read(database, SAVED)?,
+                read_binding(database)?,
+                read(database, POLLERS)?,
+            ))
         };
-        let (found, saved, binding) = match file.load(all).await {
+        let (found, saved, binding, roster) = match file.load(all).await {
             Err(error @ DiskError::Database { .. }) => {
                 tracing::error!(?error, "starting without the saved rules");
-                (lineage, None, None)
+                (lineage, None, None, None)
             }
             saved => saved?,
         };
@@ -50,7 +58,7 @@ impl Store {
         let saved = saved.map(|saved| {
             if found == lineage { saved } else { Saved { version: 0, vetoes: Vetoes::default(), ..saved } }
         });
-        Ok((Self(Arc::new(file), lineage), saved, binding))
+        Ok((Self(Arc::new(file), lineage), saved, binding, roster.unwrap_or_default()))
     }
 
     pub(crate) fn save(&self, saved: Saved) -> Offloaded<Result<(), DiskError>> {
@@ -60,6 +68,10 @@ impl Store {
 
     pub(crate) fn save_last(&self, saved: &Saved) -> Result<(), DiskError> {
         self.0.write_last(|database| write_rules(database, saved, self.1))
+    }
+
+    pub(crate) fn save_roster(&self, roster: Roster) -> Offloaded<Result<(), DiskError>> {
+        self.0.write(move |database| write(database.begin_write()?, POLLERS, &roster))
     }
 
     pub(crate) fn save_binding(&self, binding: &Settings) -> Offloaded<Result<(), DiskError>> {

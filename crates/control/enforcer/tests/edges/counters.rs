@@ -152,8 +152,7 @@ async fn drops_at_a_destination_where_a_wider_rule_has_routes_too_may_be_that_ru
 
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
-#[should_panic(expected = "the stopped poller's rule counts as quiet")]
-async fn known_issue_a_poller_that_stopped_is_still_missed_after_a_restart() {
+async fn a_poller_that_stopped_is_still_missed_after_a_restart() {
     let _speakers = Speakers::start();
     let (mut rig, targets) = (Rig::start(FLOWSPEC).await, ["10.0.0.7/32", "10.0.0.8/32"]);
     rig.install(1, &targets.map(|it| filter(it, &[Class::Udp]))).await;

@@ -1,6 +1,7 @@
 //! Rules whose filters drop less than the export says they hit.
 
 use floodwall_model::*;
+use floodwall_wire::drops::Headcount;
 use floodwall_wire::edge::Counting;
 
 use crate::rig::*;
@@ -75,11 +76,17 @@ fn an_ipv6_flood_that_its_whole_protocol_misses_may_be_behind_an_extension_heade
     assert_eq!(rig.matches(host), ["udp", "other"]);
 }
 
+/// A rig whose edges have installed the filter.
+fn filtered() -> Rig {
+    let mut rig = reflected();
+    rig.pass(1, &dropping(3 * LIMIT));
+    rig
+}
+
 /// The edge drops so much in each second, and a flow cache then exports one record, spread evenly, with so many more packets.
-fn after_one_record(drops: &[u64], more: u64) -> Vec<String> {
+fn after_one_record(mut rig: Rig, drops: &[u64], more: u64) -> Vec<String> {
     let unexported =
         |count| Second { measured: [true; 2], ..Second::quiet().dropped([Some(count), Some(0)]) };
-    let mut rig = reflected();
     let first = rig.now.epoch();
     let mean = (drops.iter().sum::<u64>() + more) / drops.len() as u64;
     let spread = |count| Second {
@@ -100,20 +107,23 @@ fn after_one_record(drops: &[u64], more: u64) -> Vec<String> {
 fn a_flood_that_grows_inside_one_flow_record_is_no_miss() {
     for (heavy, size) in [(6, 10), (3, 20), (1, 100)] {
         let drops = [vec![2 * LIMIT; 15 - heavy], vec![size * LIMIT; heavy]].concat();
-        assert_eq!(after_one_record(&drops, 0), [NARROW], "{heavy} heavy seconds");
+        for rig in [reflected(), filtered()] {
+            assert_eq!(after_one_record(rig, &drops, 0), [NARROW], "{heavy} heavy seconds");
+        }
     }
 }
 
 #[test]
 fn a_flow_record_with_far_more_than_was_dropped_is_a_miss() {
     for dropped in [0, 2 * LIMIT] {
-        assert_eq!(after_one_record(&[dropped; 15], 45 * LIMIT), ["udp src-port 53"]);
+        assert_eq!(after_one_record(filtered(), &[dropped; 15], 45 * LIMIT), ["udp src-port 53"]);
+        // A record that began before the edges had the filter may have had all the rest by then.
+        assert_eq!(after_one_record(reflected(), &[dropped; 15], 45 * LIMIT), [NARROW]);
     }
 }
 
 #[test]
-#[should_panic(expected = "packets from before the filter count as missed")]
-fn known_issue_a_flood_that_fell_before_its_filter_came_is_no_miss() {
+fn a_flood_that_fell_before_its_filter_came_is_no_miss() {
     let mut rig = reflected();
     // One record holds two seconds at 9 times the limit before the filter, and eight at 1.5 times under it.
     let first = rig.now.epoch();
@@ -149,8 +159,7 @@ fn only_the_vector_that_is_missed_is_widened() {
 }
 
 #[test]
-#[should_panic(expected = "the reflection alone is widened")]
-fn known_issue_a_miss_is_proved_beside_small_tcp_packets() {
+fn a_miss_is_proved_beside_small_tcp_packets() {
     assert_only_the_reflection_is_widened(Protocol::Tcp, "tcp length 100");
 }
 
@@ -164,5 +173,19 @@ fn a_rate_limit_is_missed_only_if_the_packets_without_their_frames_are_over_it()
         rig.flood(VICTIM, Class::Dns);
         assert_eq!(course(&mut rig, 30, &dropping(0)).len() > 1, is_missed, "{bps} bit/s");
         assert_eq!(!rig.unstopped().is_empty(), is_missed);
+    }
+}
+
+#[test]
+fn an_enforcer_that_has_forgotten_a_poller_proves_neither_a_miss_nor_quiet() {
+    let knowing = |pollers, life, second| Second { pollers: (Headcount::of(pollers), life), ..second };
+    for (pollers, is_believed) in [(1.0, false), (2.0, true)] {
+        let mut rig = reflected();
+        rig.pass(5, &knowing(2.0, 1, dropping(3 * LIMIT)));
+        assert_eq!(course(&mut rig, 30, &knowing(pollers, 2, dropping(0))).len() > 1, is_believed);
+        rig.pass(70, &knowing(pollers, 2, Second::quiet()));
+        assert_eq!(rig.targets().is_empty(), is_believed);
+        rig.pass(570, &knowing(pollers, 2, Second::quiet()));
+        assert!(rig.targets().is_empty());
     }
 }

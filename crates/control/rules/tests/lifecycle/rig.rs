@@ -85,6 +85,7 @@ pub(crate) struct Second {
     pub(crate) backlog: u64,
     pub(crate) counting: [Counting; 2],
     pub(crate) measured: [bool; 2],
+    pub(crate) pollers: (floodwall_wire::drops::Headcount, Epoch),
     /// The class that the edges' counters name, if they are not for the whole target.
     pub(crate) counted_as: Option<Class>,
     /// What is seen is spread evenly over this many hosts of one subnet.
@@ -122,6 +123,7 @@ impl Second {
             backlog: 0,
             counting: Default::default(),
             measured: [false; 2],
+            pollers: Default::default(),
             counted_as: None,
             hosts: 1,
             hit: Vec::new(),
@@ -602,6 +604,7 @@ impl Rig {
                 has_every_filter: true,
                 counting: second.counting[index],
                 is_measured: second.measured[index],
+                pollers: second.pollers,
                 can_blackhole: second.abilities.blackhole,
                 filters,
                 uncounted,
