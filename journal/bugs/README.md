@@ -152,7 +152,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A flood that grew behind a flow cache widened a working rule](growing-flood-taken-for-a-miss.md)
 - [One missed vector widened all the others](one-miss-widened-every-vector.md)
 - [A working rate limit was taken for a miss](rate-limit-taken-for-a-miss.md)
-- [A poller that is away is taken for a filter that misses](dead-poller-widens-a-rule.md)
+- [A poller that was away was taken for a filter that misses, or for a flood's end](dead-poller-widens-a-rule.md)
+- [Packets from before a filter counted as missed, and dropped TCP hid a miss](packets-before-the-filter-were-missed.md)
 
 ## Rules that ended too soon or too late
 
@@ -199,6 +200,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [An operator's rule shed a flood's protocol in mid-flood](operators-rule-sheds-a-flood.md)
 - [An order that ran out in mid-flood left a gap](order-expired-in-mid-flood.md)
 - [An expired order stayed for another match's flood](expired-order-stayed.md)
+- [An order that ran out left a whole protocol dropped, or a gap beside another match](order-ended-as-a-whole-protocol.md)
+- [An nftables rate limit was charged at each pass through prerouting](rate-limit-charged-at-each-pass.md)
 - [A customer's own inner row holds a wide rule for ever](own-inner-row-holds-a-rule.md)
 - [A pulse during a cut was forgotten when the site returned](pulse-in-a-cut-is-forgotten.md)
 - [What a collector saw in a cut is judged by its routers' peaks](pulses-in-a-cut-are-judged-roughly.md)

@@ -96,6 +96,15 @@ pub struct ManualMatch {
     pub action: Option<Action>,
     /// The version of the rule set before which it has no turn at a full edge.
     pub since: u64,
+    /// Set, to a version of the rule set, once it is about to run out. Edges go on applying it, but it answers no flood any more.
+    #[serde(default)]
+    pub ending_from: Option<u64>,
+}
+
+impl ManualMatch {
+    pub fn new(selector: Selector, action: Option<Action>, since: u64) -> Self {
+        Self { selector, action, since, ending_from: None }
+    }
 }
 
 /// What edges install for a rule.
@@ -142,8 +151,7 @@ impl Filter {
 
     /// Has it match more for its floods, or match them otherwise. What operators stop whole is not taken for a flood's.
     pub fn widen(&mut self, more: &Matching) {
-        let strict = self.manual_matches().filter(|it| self.is_answer(it)).map(|it| it.selector);
-        let classes = more.classes.without(Selector::whole_classes(strict));
+        let classes = more.classes.without(Selector::whole_classes(self.manual_answers()));
         self.set_matching(self.matching().join(&Matching::new(classes, more.fingerprint.clone())));
     }
 
@@ -195,13 +203,20 @@ impl Filter {
         ends.map(|action| action.unwrap_or(self.action))
     }
 
-    fn is_answer(&self, it: &Match) -> bool {
-        it.action.allowed_bps() <= self.action.allowed_bps()
+    /// An operator's rate limit that lets more through than the row's action is no answer, and nor is a match that is ending.
+    fn manual_answers(&self) -> impl Iterator<Item = Selector> {
+        let is_strict =
+            |it: &ManualMatch| it.action.is_none_or(|its| its.allowed_bps() <= self.action.allowed_bps());
+        self.ordered()
+            .iter()
+            .filter(move |it| it.ending_from.is_none() && is_strict(it))
+            .map(|it| it.selector)
     }
 
-    /// The selectors that answer a flood. An operator's rate limit that lets more through than the row's action does not.
+    /// The selectors that answer a flood.
     pub fn answering(&self) -> impl Iterator<Item = Selector> {
-        self.matches().filter(|it| self.is_answer(it)).map(|it| it.selector)
+        let automatic = crate::fingerprint::selectors(self.classes, self.fingerprint.as_deref());
+        self.manual_answers().chain(automatic.filter(|it| !self.manual_answers().any(|own| own.holds(*it))))
     }
 
     /// The classes of which those hit every packet.

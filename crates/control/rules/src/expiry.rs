@@ -1,6 +1,6 @@
-//! Orders that run out while they are stopping a flood.
+//! Orders that run out while they are hiding a flood.
 //!
-//! Such a flood has had no need of matches of its own. So just before the order ends, the part of it that stops the flood
+//! Replicas cannot choose matches for a flood that is not exported. So just before the order ends, the part of it that stops the flood
 //! becomes the rule's automatic matches, and those end on quiet.
 //!
 //! Traffic is known by class, and not by match. What a match that stays can have hit is therefore no reason to keep an order.

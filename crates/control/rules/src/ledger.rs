@@ -11,6 +11,7 @@ mod escalation;
 mod hooks;
 mod incidents;
 pub(crate) mod notes;
+mod notice;
 mod operator;
 mod seniority;
 mod sightings;

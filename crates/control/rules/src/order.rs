@@ -22,6 +22,9 @@ pub struct Order {
     /// The version of the rule set in which it was given.
     pub since: u64,
     pub until: Option<Time>,
+    /// As in [`ManualMatch`].
+    #[serde(default)]
+    pub ending_from: Option<u64>,
 }
 
 impl Measure {
@@ -65,7 +68,7 @@ impl Order {
 
     /// Some orders as edges take them. An edge that has no blackhole routes drops everything in their place.
     pub fn at_edges(orders: &[Self]) -> Option<Manual> {
-        let matches = orders.iter().flat_map(|&Order { measure, since, .. }| {
+        let matches = orders.iter().flat_map(|&Order { measure, since, ending_from, .. }| {
             let (own, classes) = match measure {
                 Measure::Match { selector, action } => (Some((selector, action)), ClassSet::NONE),
                 Measure::Step { step: Mitigation::Blackhole, .. } => (None, ClassSet::ALL),
@@ -76,6 +79,7 @@ impl Order {
                 selector,
                 action,
                 since,
+                ending_from,
             })
         });
         let forced = orders.iter().filter(|it| matches!(it.measure, Measure::Step { is_forced: true, .. }));

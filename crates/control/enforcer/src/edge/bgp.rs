@@ -205,7 +205,7 @@ fn with_only(filter: &Filter, left: &[Match]) -> Filter {
     if by_class.matches().eq(left.iter().copied()) {
         return by_class;
     }
-    let each = left.iter().map(|it| ManualMatch { selector: it.selector, action: Some(it.action), since: 0 });
+    let each = left.iter().map(|it| ManualMatch::new(it.selector, Some(it.action), 0));
     let manual = Some(Arc::new(Manual { matches: each.collect(), ..Manual::default() }));
     Filter { classes: ClassSet::NONE, manual, ..by_class }
 }

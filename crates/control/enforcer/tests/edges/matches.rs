@@ -25,6 +25,7 @@ pub(crate) fn ordered(filter: Filter, matches: &[(&str, Action)]) -> Filter {
         selector: text.parse().unwrap(),
         action: Some(action),
         since: 0,
+        ending_from: None,
     };
     Filter {
         manual: Some(Manual { matches: matches.iter().map(each).collect(), ..Manual::default() }.into()),

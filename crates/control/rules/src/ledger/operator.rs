@@ -44,7 +44,7 @@ impl Ledger {
             // One that is given again keeps its turn at a full edge.
             let since =
                 before.iter().find(|old| old.measure == measure).map_or(self.version + 1, |it| it.since);
-            let new = Order { measure, by: block.by.clone(), since, until };
+            let new = Order { measure, by: block.by.clone(), since, until, ending_from: None };
             is_in_vain &= orders.iter().any(|old| old.holds(&new, by_row) && !new.holds(old, by_row));
             if orders.iter().all(|old| !old.always_holds(&new) || new.always_holds(old)) {
                 orders.retain(|old| !new.always_holds(old));
@@ -128,6 +128,7 @@ impl Ledger {
         {
             self.drop_spent_orders(target, at, plan);
         }
+        self.give_notice(at, plan);
     }
 
     /// Takes out of a rule the orders that have run out, or that its row no longer accepts. With none left it goes back to

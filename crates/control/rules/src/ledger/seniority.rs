@@ -62,6 +62,8 @@ impl Rule {
     /// The last version in which edges had to hear of it.
     pub(super) fn last_sent(&self) -> u64 {
         let seniority = &self.filter.seniority;
-        self.version.max(seniority.favoured_before).max(seniority.grants.last().map_or(0, |it| it.version))
+        let notices = self.orders.iter().filter_map(|it| it.ending_from);
+        let later = notices.chain(seniority.grants.last().map(|it| it.version));
+        later.fold(self.version.max(seniority.favoured_before), u64::max)
     }
 }

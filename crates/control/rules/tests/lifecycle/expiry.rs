@@ -76,21 +76,41 @@ fn a_hidden_flood_that_only_ending_orders_can_have_dropped_keeps_them() {
     assert_eq!(rig.matches(VICTIM), texts);
 }
 
+/// A flood behind such an edge sends nothing that its absence does not. Keeping the order would block with no sign of a flood.
 #[test]
-#[should_panic(expected = "the flood has no filter")]
-fn known_issue_an_order_leaves_no_gap_at_an_edge_that_neither_exports_nor_counts() {
+fn an_order_ends_on_time_at_an_edge_that_neither_exports_nor_counts_and_a_flood_that_then_shows_is_blocked() {
     let mut rig = ordered_for_twenty_seconds(&["udp src-port 123"]);
-    rig.pass(21, &Second { uncounted: true, ..Second::quiet() });
-    assert_eq!(rig.targets(), [VICTIM], "the flood has no filter");
+    assert_eq!(rig.lasts(&Second { uncounted: true, ..Second::quiet() }), Some(20));
+    rig.pass(1, &Second::quiet());
+    rig.flood(VICTIM, Class::Udp);
+    assert_eq!(rig.targets(), [VICTIM]);
+}
+
+#[test]
+fn an_order_answers_no_flood_in_its_last_seconds_and_goes_on_filtering() {
+    for is_paused in [false, true] {
+        let mut rig = ordered_for_twenty_seconds(&["udp"]);
+        order(&mut rig, &["gre"], None);
+        rig.apply(Command::Pause(is_paused)).unwrap();
+        rig.pass(13, &Second::quiet());
+        let (before, version) = (rig.ledger.version(), rig.rule(VICTIM).version);
+        rig.pass(4, &Second::quiet());
+        let sent = Vec::from_iter(rig.ledger.update(Some(before)).put.iter().map(|it| it.answered()));
+        assert_eq!(sent, Vec::from_iter((!is_paused).then(|| ClassSet::from(Class::Gre))));
+        assert_eq!(rig.matches(VICTIM), ["udp", "gre"]);
+        assert_eq!(rig.rule(VICTIM).version, version);
+    }
 }
 
 #[test]
 #[should_panic(expected = "the second flood has no match")]
-fn known_issue_an_order_leaves_no_gap_for_a_second_flood_of_one_protocol() {
+fn known_issue_an_order_leaves_no_gap_for_a_hidden_second_flood_of_one_protocol() {
+    let dropping =
+        |count| Second { counted_as: Some(Class::Udp), ..Second::quiet().dropped([Some(count), Some(0)]) };
     let mut rig = fingerprinted();
     order(&mut rig, &["udp length 1400"], Some(20));
-    rig.pass(10, &seen_and_dropped(&[(Class::Udp, 2 * LIMIT)]));
-    rig.pass(11, &seen_and_dropped(&[(Class::Udp, 4 * LIMIT)]));
+    rig.pass(10, &dropping(2 * LIMIT));
+    rig.pass(11, &dropping(4 * LIMIT));
     assert_eq!(rig.matches(VICTIM).len(), 2, "the second flood has no match");
 }
 

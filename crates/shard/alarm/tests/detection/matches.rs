@@ -52,7 +52,7 @@ fn fingerprint(shard: &Shard, target: IpNet) -> Arc<Fingerprint> {
 }
 
 fn with_matches(target: IpNet, text: &str) -> Filter {
-    let matches = vec![ManualMatch { selector: text.parse().unwrap(), action: None, since: 0 }];
+    let matches = vec![ManualMatch::new(text.parse().unwrap(), None, 0)];
     Filter { manual: Some(Arc::new(Manual { matches, ..Manual::default() })), ..empty_filter(target) }
 }
 

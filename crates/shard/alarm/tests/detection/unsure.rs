@@ -43,8 +43,7 @@ fn hosts_matches_on_fragments_hide_no_carpet_of_large_packets() {
 #[test]
 fn an_operators_match_by_length_hides_no_carpet_in_records_of_several_packets() {
     let (mut shard, ruled) = (shard(), "10.1.2.0/25".parse().unwrap());
-    let matches =
-        vec![ManualMatch { selector: "udp length 1400-1500".parse().unwrap(), action: None, since: 0 }];
+    let matches = vec![ManualMatch::new("udp length 1400-1500".parse().unwrap(), None, 0)];
     let manual = Some(Arc::new(Manual { matches, ..Manual::default() }));
     shard.set_filter(ruled, Some(Filter { manual, ..empty_filter(ruled) }));
     shard.carry(&hosts("10.1.2.0/25"), &reflection(3283, 100), 2000.0, 0..3000);

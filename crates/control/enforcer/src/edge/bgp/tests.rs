@@ -448,6 +448,7 @@ fn rate_limits_that_all_overlap_take_a_bounded_number_of_routes_and_leave_a_floo
                 .unwrap(),
             action: Some(Action::RateLimit { bps: 8000 * number }),
             since: 0,
+            ending_from: None,
         });
         let manual = Some(Manual { matches: matches.collect(), ..Manual::default() }.into());
         bench.put(Filter { manual, ..filter(net(target), &[]) });

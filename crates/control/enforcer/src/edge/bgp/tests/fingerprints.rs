@@ -21,7 +21,7 @@ fn drops(router: &Router, target: IpNet, length: u16) -> bool {
 }
 
 fn ordered(filter: Filter, text: &str, action: Option<Action>, since: u64) -> Filter {
-    let new = ManualMatch { selector: text.parse().unwrap(), action, since };
+    let new = ManualMatch::new(text.parse().unwrap(), action, since);
     let manual = Manual { matches: [filter.ordered(), &[new]].concat(), ..Manual::default() };
     Filter { manual: Some(manual.into()), ..filter }
 }
