@@ -17,7 +17,8 @@ pub struct Readings {
     pub missing: Vec<Missing>,
     pub readings: Vec<Reading>,
     /// By wide rule, the traffic to this shard's rows inside it that its filter hits. A counter for the whole target has that too.
-    pub inner_rows: Vec<(IpNet, ByClass)>,
+    /// With it comes the highest load that it puts on any target in those rows.
+    pub inner_rows: Vec<(IpNet, ByClass, f32)>,
     /// The customers whose totals have rules. These are only lower bounds unless `is_all_heard`.
     pub customers: Vec<(String, CustomerExport)>,
 }

@@ -61,6 +61,8 @@ pub(crate) struct Entry {
     pub(crate) counted: SmallVec<[Counted; 1]>,
     /// What each shard has seen going to its rows inside the target.
     pub(crate) inner_rows: Vec<(ShardId, ByClass)>,
+    /// The highest load that it puts on any target in those rows.
+    pub(crate) inner_load: f32,
     /// An edge that could not count.
     pub(crate) uncounted: Option<u32>,
     /// The least that its customer's total was, if its rule is for that.
@@ -102,7 +104,8 @@ impl Entry {
             .any(|it| it.surely_within() != it.sure_rate() && !seen.without(it.classes).is_empty())
     }
 
-    pub(crate) fn read_inner_rows(&mut self, shard: ShardId, traffic: ByClass) {
+    pub(crate) fn read_inner_rows(&mut self, shard: ShardId, traffic: ByClass, load: f32) {
+        self.inner_load = self.inner_load.max(load);
         match self.inner_rows.iter_mut().find(|(known, _)| *known == shard) {
             Some((_, old)) => old.raise(&traffic),
             None => self.inner_rows.push((shard, traffic)),

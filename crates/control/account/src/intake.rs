@@ -38,9 +38,9 @@ impl Account {
             return Vec::new();
         }
         self.customers.read(epoch, customers, is_all_heard);
-        for (target, traffic) in inner_rows {
+        for (target, traffic, load) in inner_rows {
             let entries = &mut self.revise(target, epoch).entries;
-            entries.open(epoch).read_inner_rows(shard, traffic);
+            entries.open(epoch).read_inner_rows(shard, traffic, load);
             entries.pack_before(epoch);
         }
         let [heard, read] = self.shards.entry(shard).or_default();

@@ -25,7 +25,7 @@ const SAMPLING_MARGIN: f64 = 1.5;
 pub struct Ceiling {
     pub on: ClassLimit,
     /// It applies to each host or subnet inside a cover, and not to the whole target. With [`Level::Prefix`] it is for the
-    /// narrower rows inside, and only for what the filter hides of them, since replicas prove the floods that they see.
+    /// narrower rows inside, and only while the filter hides some of their traffic, since replicas prove the floods that they see.
     pub each: Option<Level>,
     /// A flood has crossed it.
     pub is_crossed: bool,
@@ -182,7 +182,15 @@ impl Account {
         if let Some(case) = cases.iter().find(|case| is_over(case, Volume::ZERO)) {
             return self.why_over(case, &second, book, epoch);
         }
-        if inner.iter().any(|on| reaches(second.hidden_in_inner_rows(on.classes), on.limit)) {
+        let may_flood_inner_row = |on: &ClassLimit| {
+            let hidden = second.hidden_in_inner_rows(on.classes);
+            let fills = |more| {
+                more != Volume::ZERO && on.limit.load(more) + f64::from(second.entry.inner_load) >= 1.0
+            };
+            reaches(hidden, on.limit)
+                || (fills(hidden) && book.hidden_by_earlier(epoch, on.classes, &self.edges).is_none_or(fills))
+        };
+        if inner.iter().any(may_flood_inner_row) {
             return Verdict::Neighbours;
         }
         // A rule that has nothing to stop lets nothing through by ending, whatever the others drop.

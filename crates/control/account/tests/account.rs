@@ -102,7 +102,8 @@ fn judge_each(
     account.handle_drops(&edge(0), &drops(5, filters));
     // Two shards have half of that each, and every replica of them says so.
     for shard in [0, 1, 1, 0] {
-        let inner_rows = vec![(net(target), ByClass::from_iter([(Class::Tcp, packets(in_inner_rows / 2))]))];
+        let (half, load) = (packets(in_inner_rows / 2), in_inner_rows as f32 / 2.0 / pps as f32);
+        let inner_rows = vec![(net(target), ByClass::from_iter([(Class::Tcp, half)]), load)];
         account.handle_readings(shard, Readings { epoch: 5, inner_rows, ..Readings::default() });
     }
     let export = Export { more: Some(Volume::ZERO), lacking: Some(0.0), ..Export::default() };
@@ -179,6 +180,16 @@ fn an_inner_rows_own_limit_is_compared_only_with_drops_that_may_be_hiding_its_fl
     assert_eq!([judge(Some(SERVER), 0), judge(None, 0)], [const { Verdict::Neighbours }; 2]);
     let shown = [judge(Some(SUBNET), 0), judge(Some(SERVER), 1500), judge(None, 1500)];
     assert_eq!(shown, [const { Verdict::Quiet }; 3]);
+}
+
+/// Each of two hosts is seen to get 600, against a limit of 1,000.
+#[test]
+fn an_inner_rows_flood_that_is_partly_exported_and_partly_hidden_is_not_quiet() {
+    let judge = |hidden: u64| {
+        let filters = vec![line(SUBNET, scope(Protocol::Tcp, None), 1200 + hidden, 1200 + hidden)];
+        judge_each(Some(Level::Prefix), (SUBNET, 1000), filters, 1200)
+    };
+    assert_eq!([judge(300), judge(600)], [Verdict::Quiet, Verdict::Neighbours]);
 }
 
 /// A posted counter is also the same for a wider rule's packets to the host and to its neighbours.

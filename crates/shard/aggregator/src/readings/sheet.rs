@@ -197,9 +197,9 @@ pub(super) fn inner_rows(epoch: Epoch, floods: &Floods, sources: &Sources) -> Op
     let plan = sources.plans.at(epoch);
     let each = floods.over_rows(plan).filter_map(|target| {
         let except = floodwall_policy::permit(plan, target).ok()?.except;
-        let traffic =
+        let (traffic, load) =
             sources.detector.inner_rows(target, epoch, &except, |row| plan.shard_of(row) == sources.shard);
-        (traffic != ByClass::default()).then_some((target, traffic))
+        (traffic != ByClass::default()).then_some((target, traffic, load))
     });
     let inner_rows = Some(Vec::from_iter(each)).filter(|all| !all.is_empty())?;
     Some(Evidence::Readings(Readings { epoch, inner_rows, ..Readings::default() }))

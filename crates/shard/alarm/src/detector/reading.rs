@@ -1,6 +1,7 @@
 //! How a target that has a rule fared in one second.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::ops::Range;
 
 use floodwall_model::{
@@ -134,28 +135,32 @@ impl Detector {
         if is_subnets { subnet } else { host }
     }
 
-    /// A second's traffic to some of the rows inside a target, less these ranges and what narrower rules match.
+    /// A second's traffic to some of the rows inside a target, less these ranges and what narrower rules match. With it
+    /// comes the highest load of any target in those rows.
     pub fn inner_rows(
         &self,
         target: IpNet,
         epoch: Epoch,
         except: &[IpNet],
         is_meant: impl Fn(&Row) -> bool,
-    ) -> ByClass {
+    ) -> (ByClass, f32) {
         let spared = except.iter().map(|range| (*range, ClassSet::ALL));
         let aside = self.tree.ruled_or_spared(target).and(spared);
-        let (second, mut recent, mut past) = (self.slices_of(epoch), Vec::new(), Vec::new());
+        let (second, mut all, mut highest) = (self.slices_of(epoch), Vec::new(), 0.0_f64);
         for row in self.plan.customers.inside(target).filter(|row| row.prefix != target && is_meant(row)) {
-            let case = (row.prefix, row, Test::Chosen);
+            let (case, mut shares, mut past) = ((row.prefix, row, Test::Chosen), Vec::new(), Vec::new());
             self.tree.all_but(
                 &aside,
                 case,
                 second.clone(),
-                |it| recent.push(&it.share),
-                |_, it| past.push(it),
+                |it| shares.push((it.host, &it.share)),
+                |to, it| past.push((to.addr(), it)),
             );
+            shares.append(&mut past);
+            highest = highest.max(highest_load(row, &mut shares, &second));
+            all.extend(shares.into_iter().map(|(_, share)| share));
         }
-        by_class(recent.into_iter().chain(past), &second).into_iter().collect()
+        (by_class(all.into_iter(), &second).into_iter().collect(), highest as f32)
     }
 
     /// What each collector and source has lately brought of a target's own traffic in some seconds and classes. What came in
@@ -292,6 +297,21 @@ impl Detector {
             Time::start_of(epoch)..Time::start_of(epoch + 1).plus_ms(TOTAL_SLICES * SLICE_MS),
         )
     }
+}
+
+/// The highest load that some traffic of a row puts on any of its targets in a second.
+fn highest_load(row: &Row, shares: &mut [(IpAddr, &Share)], second: &Range<Slice>) -> f64 {
+    shares.sort_by_key(|(host, _)| *host);
+    let mut highest = 0.0_f64;
+    for level in [Level::Host, Level::Subnet, Level::Prefix] {
+        for own in shares.chunk_by(|one, next| row.target(level, one.0).contains(&next.0)) {
+            let traffic = ByClass::from_iter(by_class(own.iter().map(|(_, share)| *share), second));
+            for on in Test::Chosen.limits(row, row.target(level, own[0].0)) {
+                highest = highest.max(on.limit.load(traffic.sum(on.classes)));
+            }
+        }
+    }
+    highest
 }
 
 /// The highest load of the spans that end in a second, and that span.
