@@ -256,3 +256,20 @@ fn a_pause_that_overtakes_a_lowered_budget_ends_no_rule() {
     rig.pass(1, &Second::quiet());
     assert_eq!(rig.targets(), ["10.0.0.4/31"]);
 }
+
+#[test]
+#[should_panic(expected = "the edge cannot know the id")]
+fn known_issue_a_filter_from_a_controller_that_missed_thousands_of_ends_has_its_final_id() {
+    let mut rig = with_rows(10_001, 20_000);
+    let targets = Vec::from_iter((0..8192).map(|n| host(n, 1)));
+    targets.iter().for_each(|target| rig.hear(rig.crossing(target, Class::Udp)));
+    while rig.ledger.rules().len() < targets.len() {
+        rig.propose().into_iter().for_each(|command| drop(rig.apply(command)));
+    }
+    let judged = rig.ledger.version();
+    let rules =
+        Vec::from_iter(rig.ledger.rules().map(|rule| (rule.target(), rule.id().clone(), rule.version)));
+    rig.stall(65_000);
+    rig.apply(Command::Quiet(rules.clone())).unwrap();
+    assert!(rig.ledger.vetoes().next_id(rules[0].0, judged).is_some(), "the edge cannot know the id");
+}

@@ -81,6 +81,24 @@ async fn a_dead_collector_stands_for_the_flood_only_if_it_carried_some() {
     }
 }
 
+/// A flood that moves to that router, and is hidden there from then on, sends the same records.
+#[tokio::test(start_paused = true)]
+async fn a_router_whose_traffic_begins_in_a_floods_last_second_may_be_carrying_it() {
+    let mut shard = Shard::start().await;
+    shard.collectors[0].flood = FLOOD / 20;
+    shard.run(1.0).await;
+    shard.block_victim();
+    shard.run(3.0).await;
+    shard.collectors[1].flood = FLOOD / 200;
+    shard.run(1.0).await;
+    shard.collectors.iter_mut().for_each(|it| it.flood = 0);
+    shard.run(5.0).await;
+    assert_eq!(shard.lacking(3), Some(0.0));
+    shard.collectors[1].running = false;
+    shard.run(10.0).await;
+    assert_eq!(shard.lacking(4), None);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_floods_carriers_wait_for_its_rule_while_its_collector_is_dead() {
     for late_by in [8.0, 20.0] {
