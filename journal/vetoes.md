@@ -39,7 +39,7 @@ The third puts the cost where nobody counts milliseconds. Each assent names who 
 Wide filters still pay the round trip, because their danger is the cut itself, and no command is there to wait for it.
 
 The empty edge was also thought impossible, as it cannot know of a pause. But the replicas can, and they are running whenever a flood is proved.
-If they have all forgotten it too, no running node knows of it, and the manual says so.
+If they have all forgotten it too, no running node knows of it, and the manual says so. Every running node is then just as it would be with no pause, where the flood is owed its filter. `a_pause_that_no_running_node_remembers` plays both.
 
 ## Bounds
 

@@ -171,6 +171,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A cover that was made during a cut ended in mid-flood](cover-made-in-a-cut-ended.md)
 - [An order on a cover got half of its row blocked](order-on-a-cover-blocked-half-a-row.md)
 - [A cover overrode the terms of a row inside it](cover-overrode-an-inner-row.md)
+- [A cover could end over an inner row's flood that was partly hidden](inner-rows-flood-in-two-parts.md)
+- [A cover of subnets ended late after their limit was raised](cover-outlasted-a-raised-subnet-limit.md)
 - [A flood at 16 times a total got no reserved place](large-total-got-no-reserved-place.md)
 - [A lower budget during a pause unblocked floods](lower-budget-in-a-pause.md)
 - [`alert_only` left a flood's matches beside an order](alert-only-left-matches-beside-an-order.md)

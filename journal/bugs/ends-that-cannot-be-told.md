@@ -2,7 +2,7 @@
 
 **Found by** reading the code, and the manual's own warnings. In each case two situations send the same bytes, so no fix suits both.
 
-**An edge that neither counts nor exports its drops.** A lasting flood and one that is over both show nothing. Never lifting the filter makes every block there permanent, and fills the budget. So it is still lifted after 30 minutes, and a lasting flood passes until it is proved again. `known_issue_a_lasting_flood_behind_an_edge_that_hides_its_drops_stays_blocked` shows it. Telling them apart takes counters from the router.
+**An edge that neither counts nor exports its drops.** A lasting flood and one that is over both show nothing. Never lifting the filter makes every block there permanent, and fills the budget. So it is still lifted after 30 minutes, and a lasting flood passes until it is proved again. `a_lasting_flood_behind_an_edge_that_hides_its_drops` shows it. Telling them apart takes counters from the router.
 
 **A rate limit with many edges.** 600 are seen and one edge drops 540, against a limit of 1,000. If routers export before they drop, the traffic is 600. If they export after, 600 passed ten edges and the traffic is 1,140. The rule is held and says why, which is the safe side. `no_more_passes_a_rate_limit_than_its_rate_at_each_device` has both. Counting what a rate limit passes would be a new feature.
 
@@ -15,3 +15,5 @@
 The last three moved from the known issues to [the manual](../../docs/detection.md#when-a-rule-ends).
 
 **A second review** looked for an early end or a wrong answer among these. The lift to look is the only one that lets a flood pass, and it is a known issue, as are starved replicas. The rate limit, the missing nodes and the slow commit only hold a rule longer. The split flood stays filtered, and merely does not step up.
+
+**A router that joins in a flood's last second.** Its records are the same whether they are new usual traffic, or the flood moving to that router. If it then falls silent, the first is owed an end and the second a hold. It counts as a carrier, which is the safe side (`a_router_whose_traffic_begins_in_a_floods_last_second_may_be_carrying_it`).

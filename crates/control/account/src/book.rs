@@ -62,6 +62,8 @@ pub(crate) struct Book {
     digests: [u64; 4],
     /// The latest seconds in a row that were read with nothing lacking.
     pub(crate) surely_read: Range<Epoch>,
+    /// The longest that any second's export has gone on rising, since its last rule ended.
+    pub(crate) export_lag: Epoch,
     /// The oldest first. The last is in force.
     periods: SmallVec<[Period; 1]>,
     /// From when an edge may have had the filter of its present rule, or of its last.
@@ -112,6 +114,7 @@ impl Book {
         let before = entry.export.as_ref().map_or(Volume::ZERO, |it| it.own.sum(ClassSet::ALL));
         if !own.sum(ClassSet::ALL).within(before) {
             entry.rose_for = now - epoch;
+            self.export_lag = self.export_lag.max(entry.rose_for);
         }
         entry.read(export);
         self.entries.pack_before(epoch);
@@ -141,7 +144,7 @@ impl Book {
         let earlier = self.ended.replace(rule).filter(|earlier| *earlier != rule);
         self.totals.retain(|total| Some(total.key.0) != earlier);
         self.sums.retain(|(rule, _)| Some(*rule) != earlier);
-        (self.is_ruled, self.carriers) = (false, None);
+        (self.is_ruled, self.carriers, self.export_lag) = (false, None, 0);
         self.dropping.clear();
         self.periods.push(Period { version, noted_in: now, ..Period::default() });
     }

@@ -270,6 +270,11 @@ impl Account {
         self.books.get(&target)?.carriers.as_deref()
     }
 
+    /// The most seconds that a target's traffic has taken to be exported and read.
+    pub fn export_lag(&self, target: IpNet) -> Epoch {
+        self.books.get(&target).map_or(0, |book| book.export_lag)
+    }
+
     /// What could lately have hidden some of a target's flood from the replicas.
     pub fn missing(&self, target: IpNet) -> Vec<Missing> {
         let named = self.books.get(&target).and_then(|book| book.missing.as_ref()).into_iter();

@@ -74,6 +74,8 @@ pub enum Command {
     Sight(Vec<Sighting>),
     /// Gives these rules these automatic matches, since the orders that stop their floods are about to end.
     Inherit(Vec<(IpNet, RuleId, u64, Matching)>),
+    /// Has these targets' orders that end by these times answer no flood any more.
+    Notice(Vec<(IpNet, Time)>),
 }
 
 /// A rule, named by its target, id and version, and its next step.

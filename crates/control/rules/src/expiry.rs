@@ -1,14 +1,17 @@
-//! Orders that run out while they are hiding a flood.
+//! Orders that run out while they are stopping a flood.
 //!
-//! Replicas cannot choose matches for a flood that is not exported. So just before the order ends, the part of it that stops the flood
+//! An order gets notice in time for the replicas to prove that flood, and to choose matches for it.
+//!
+//! They cannot do so for a flood that is not exported. So just before the order ends, the part of it that stops the flood
 //! becomes the rule's automatic matches, and those end on quiet.
 //!
 //! Traffic is known by class, and not by match. What a match that stays can have hit is therefore no reason to keep an order.
 
 use std::cmp::Reverse;
 
-use floodwall_account::Account;
+use floodwall_account::{Account, KEPT_SECONDS};
 use floodwall_model::{ClassLimit, ClassSet, Epoch, Fingerprint, Limit, Matching, Selector, Time, Volume};
+use ipnet::IpNet;
 use itertools::Itertools;
 
 use crate::policy::{FRESH_MS, is_fresh};
@@ -17,14 +20,31 @@ use crate::{Command, Context, Decider, Order, Rule};
 
 /// A flood inherits from an order this long before that ends.
 const AHEAD_MS: i64 = 1000;
+/// It gets notice this long before, and as much longer as its target's export lags. A block may take three seconds.
+const NOTICE_MS: i64 = 3000 + AHEAD_MS;
+
+fn may_be_blocked(target: IpNet, Context { ledger, plan, now, .. }: Context<'_>) -> bool {
+    obstacle(plan, target).or(ledger.operators_obstacle(target, now)).is_none()
+}
 
 impl Decider {
+    /// Where nothing could follow an order, notice would only raise an alert for a flood that is still stopped.
+    pub(crate) fn notices(&self, context: Context<'_>) -> Option<Command> {
+        let ahead = |lag: Epoch| context.now.plus_ms(NOTICE_MS + 1000 * lag);
+        let each = context.ledger.expiring_by(ahead(KEPT_SECONDS)).filter_map(|rule| {
+            let by = ahead(self.watch_of(rule).map_or(0, |it| it.standing.export_lag));
+            (rule.orders.iter().any(|it| it.is_owed_notice(by)) && may_be_blocked(rule.target(), context))
+                .then_some((rule.target(), by))
+        });
+        Some(each.unique().collect_vec()).filter(|list| !list.is_empty()).map(Command::Notice)
+    }
+
     pub(crate) fn inheritances(&self, context: Context<'_>) -> Option<Command> {
         let Context { ledger, plan, now, .. } = context;
         let by = now.plus_ms(AHEAD_MS);
         let each = ledger.expiring_by(by).unique_by(|rule| rule.target()).filter_map(|rule| {
             let (target, watch) = (rule.target(), self.watch_of(rule)?);
-            if obstacle(plan, target).or(ledger.operators_obstacle(target, now)).is_some() {
+            if !may_be_blocked(target, context) {
                 return None;
             }
             let exposed = exposed(rule, by);

@@ -108,6 +108,7 @@ impl Ledger {
             Command::Narrow(rules) => self.narrow(rules, at, plan),
             Command::Sift(rules) => self.sift(rules, at),
             Command::Inherit(rules) => self.inherit_orders(rules, at),
+            Command::Notice(targets) => self.give_notice(targets, at),
             Command::Expire => self.expire_orders(at, plan),
             Command::Answered(alerts) => self.answered(alerts, at, plan),
             Command::Block(block) => return self.block(block, false, at, plan).map(Some),

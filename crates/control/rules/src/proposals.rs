@@ -22,14 +22,13 @@ impl Decider {
                 Self::abilities,
                 Self::enlargements,
                 Self::answered_alerts,
+                Self::notices,
                 Self::inheritances,
             ];
             commands.extend(records.into_iter().filter_map(|record| record(self, context)));
             commands.extend(self.unnoted.command(context));
             commands.extend(context.ledger.attacks().is_due(context.now).then_some(Command::HandOver));
-            let Context { ledger, plan, now, .. } = context;
-            let is_due = ledger.is_expiry_due(now) || ledger.owed_notice(now, plan).next().is_some();
-            commands.extend(is_due.then_some(Command::Expire));
+            commands.extend(context.ledger.is_expiry_due(context.now).then_some(Command::Expire));
             commands.extend(self.sightings.poll_commands(&self.heard, context));
         }
         if recounted || !self.calling.is_empty() {

@@ -4,34 +4,26 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{Plan, Time};
+use floodwall_model::Time;
 use ipnet::IpNet;
-use itertools::Itertools;
 
-use crate::verdict::obstacle;
 use crate::{Ledger, Order};
 
-/// A block may take three seconds, and an order's last one is for the floods that nobody has proved.
-const NOTICE_MS: i64 = 5000;
-
-fn is_due(order: &Order, now: Time) -> bool {
-    order.ending_from.is_none() && order.until.is_some_and(|until| until <= now.plus_ms(NOTICE_MS))
+impl Order {
+    pub(crate) fn is_owed_notice(&self, ending_by: Time) -> bool {
+        self.ending_from.is_none() && self.until.is_some_and(|until| until <= ending_by)
+    }
 }
 
 impl Ledger {
-    /// Where nothing could follow an order, notice would only raise an alert for a flood that is still stopped.
-    pub(crate) fn owed_notice(&self, now: Time, plan: &Plan) -> impl Iterator<Item = IpNet> {
-        let due = self.expiring_by(now.plus_ms(NOTICE_MS));
-        let due = due.filter(move |rule| rule.orders.iter().any(|it| is_due(it, now))).map(|it| it.target());
-        due.filter(move |it| obstacle(plan, *it).or(self.operators_obstacle(*it, now)).is_none())
-    }
-
     /// The filter drops what it did, so its rule keeps its version and stays installed.
-    pub(super) fn give_notice(&mut self, at: Time, plan: &Plan) {
-        for target in self.owed_notice(at, plan).unique().collect_vec() {
+    pub(super) fn give_notice(&mut self, targets: &[(IpNet, Time)], at: Time) {
+        for &(target, by) in targets {
+            let rule =
+                self.rules.get_mut(&target).filter(|it| it.orders.iter().any(|it| it.is_owed_notice(by)));
+            let Some(rule) = rule.map(Arc::make_mut) else { continue };
             self.version += 1;
-            let rule = Arc::make_mut(self.rules.get_mut(&target).expect("it has just been listed"));
-            for order in rule.orders.iter_mut().filter(|it| is_due(it, at)) {
+            for order in rule.orders.iter_mut().filter(|it| it.is_owed_notice(by)) {
                 order.ending_from = Some(self.version);
             }
             rule.filter.manual = Order::at_edges(&rule.orders).map(Arc::new);

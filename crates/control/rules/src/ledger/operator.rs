@@ -128,7 +128,6 @@ impl Ledger {
         {
             self.drop_spent_orders(target, at, plan);
         }
-        self.give_notice(at, plan);
     }
 
     /// Takes out of a rule the orders that have run out, or that its row no longer accepts. With none left it goes back to

@@ -60,6 +60,8 @@ pub(crate) struct Standing {
     pub(crate) seen: Volume,
     /// A recent second in which the drops alone were a flood, and its classes that only the next orders to end can have stopped.
     pub(crate) dropped_flood: Option<(Epoch, ClassSet)>,
+    /// As in [`Account::export_lag`].
+    pub(crate) export_lag: Epoch,
 }
 
 #[derive(Debug)]
@@ -249,6 +251,7 @@ impl Count {
             peak: self.peak,
             dropped: account.dropped(target, rule.id()),
             seen: self.seen.1,
+            export_lag: account.export_lag(target),
             dropped_flood: expiry::dropped_flood(account, rule, context),
         }
     }

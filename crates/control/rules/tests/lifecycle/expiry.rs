@@ -92,13 +92,25 @@ fn an_order_answers_no_flood_in_its_last_seconds_and_goes_on_filtering() {
         let mut rig = ordered_for_twenty_seconds(&["udp"]);
         order(&mut rig, &["gre"], None);
         rig.apply(Command::Pause(is_paused)).unwrap();
-        rig.pass(13, &Second::quiet());
+        rig.pass(10, &Second::quiet());
         let (before, version) = (rig.ledger.version(), rig.rule(VICTIM).version);
-        rig.pass(4, &Second::quiet());
+        rig.pass(7, &Second::quiet());
         let sent = Vec::from_iter(rig.ledger.update(Some(before)).put.iter().map(|it| it.answered()));
         assert_eq!(sent, Vec::from_iter((!is_paused).then(|| ClassSet::from(Class::Gre))));
         assert_eq!(rig.matches(VICTIM), ["udp", "gre"]);
         assert_eq!(rig.rule(VICTIM).version, version);
+    }
+}
+
+#[test]
+fn an_order_gets_notice_as_much_earlier_as_a_flow_cache_holds_its_traffic() {
+    for (late_packets, is_ending) in [(0, false), (2 * LIMIT, true)] {
+        let mut rig = Rig::new();
+        order(&mut rig, &["udp"], Some(100));
+        rig.pass(65, &Second::quiet());
+        rig.send_readings(rig.now.epoch() - 60, &Second::seen(&[(Class::Udp, late_packets)]));
+        rig.pass(2, &Second::quiet());
+        assert_eq!(rig.rule(VICTIM).filter.answered().is_empty(), is_ending);
     }
 }
 
