@@ -1,6 +1,6 @@
 //! Repeats a proof until a rule answers it, with the classes that still carry the flood.
 
-use floodwall_model::{Class, ClassSet, Crossing, Row};
+use floodwall_model::{Class, ClassLimit, ClassSet, Crossing, Level, Row};
 use floodwall_wire::alarm::TOTAL_SLICES;
 use ipnet::IpNet;
 
@@ -88,8 +88,14 @@ impl Detector {
         let crossing = renewed.unwrap_or_else(|| proved.crossing.clone());
         let (repeats, peaks) = ((proved.repeats + 1).min(REPEAT.1), peaks(&crossing, proved.peaks));
         let rest_ms = if test == Test::Chosen { 0 } else { (finding.work as i64 / ALERT.0).min(ALERT.1) };
-        let (is_fresh, repeat_at) =
-            (now.ms_since(crossing.arrived_at) <= FRESH_MS, now.plus_ms(rest_ms.max(REPEAT.0 << repeats)));
+        // What is left of a flood whose limit has been raised is usual traffic, and must not be set aside from wider targets.
+        let ClassLimit { classes, limit } = crossing.limit;
+        let is_as_tight = |it: &ClassLimit| it.classes == classes && it.limit.tighter(limit) == it.limit;
+        let stands = is_current
+            || test.limits(row, case.target).iter().any(is_as_tight)
+            || crossing.level == Level::Customer;
+        let is_fresh = stands && now.ms_since(crossing.arrived_at) <= FRESH_MS;
+        let repeat_at = now.plus_ms(rest_ms.max(REPEAT.0 << repeats));
         let sent = (is_fresh && is_current && !is_overtaken).then(|| self.at_present_size(case, &crossing));
         hearing.found.extend(sent);
         hearing.track.proved[test as usize] =
