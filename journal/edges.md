@@ -115,3 +115,7 @@ A Linux router with pmacct's sFlow probe behind its filters, at a limit of 1,000
 
 One limit remains. Covers are made of rules that are next to each other by address, so a rule in a nested row can stand between
 two that could have shared one. With a budget of four, that left a flood with only an alert.
+
+## A filter that lapsed when a simulated enforcer was killed
+
+An independent model-run soak test saw a gap of 0.1 s, when a simulated enforcer was killed about a second after a flood began. Such an edge keeps its filters only in the process, and saves a new set after 0.2 to 1 s. The gap did not repeat at a real nftables edge. Its enforcer was killed 0, 0.1, 0.3 and 0.6 s after a block and restarted, and no packet of the flood passed.

@@ -134,6 +134,7 @@ in each line apart.
 | --- | --- | --- | --- |
 | 1,000 hosts are flooded, one source is trusted, and every router gets each sparing route before its block. All are owed blocks, and 2,000 routes hold them. | The same, but a session returns and gets some blocks first. The trusted source is owed its passage. | Drops that have no room to be cut rely on the sparing route, which is sent first and withdrawn last. | `with_no_room_a_trusted_source_costs_a_rule_one_route_which_is_announced_before_its_block_and_withdrawn_after` |
 | More drops begin at once than the allowance can cut, and a session then returns. The trusted source is owed its passage. | The same, but no session is reset, the router installs 250 routes a second, and 150 floods follow. Their blocks are owed in 3 s. The cuts of 80 alone would take 10 s. | The drops past the allowance come whole, each after its sparing route. | `a_burst_whose_cuts_would_miss_the_deadline` |
+| 80 cut drops end together at a fast router. All are owed their ends within 5 s, which a pace of 250 a second would miss by as much again. | The same, but the router installs 250 routes a second, and a flood follows. Its block is owed in 3 s. | They are withdrawn at once, and the block is sent without waiting. | `however_many_cut_drops_end` |
 | A rule limits a flood from all over the Internet, and no session is reset. Only one route for all sources holds it to its rate. | The same, but a session returns and gets that route before the one that spares a trusted source. | The rate limit stays one route, and the sparing route is sent first. | `a_rate_limit_keeps_one_route` |
 | A large flood needs the budget's last route, and no other flood changes. It is owed its block. | The same, but another flood then moves past its route. A free place would have let the wider route come first. | The place is given. The route that leaks goes one update before its successor comes. | `with_no_place_free_a_flood_that_gets_past_its_route` |
 | An upgrade finds a wide block with a hole at a full edge, and no session is ever reset. Keeping those two routes would stop the whole flood. | The same, but a session returns and gets the block first. Keeping them would drop a never-block address. | The widest pieces that fit replace them, and the rule is `pending`. | `a_wide_block_with_a_sparing_route_gives_way_to_the_widest_pieces_that_fit_and_never_hits_its_hole` |
