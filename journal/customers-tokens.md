@@ -36,6 +36,7 @@ Tokens, records and minutes all went by name, so a reused name showed each custo
 The plan must show when a name is given out again. A gap is not enough, since one reload can rename a customer and reuse its name, or swap two names. Keeping any address is not enough either: the namesake may be nested in the renamed customer's row. So a customer must keep a row, or split or join one that goes to nobody else.
 
 Two pairs cannot be told apart. A customer who is removed and put back gives the same files as a new one with that name and prefix. One who changes all its addresses in one reload gives the same files as a namesake elsewhere. Both count as new, which costs a token and the customer's own view of its past, and shows nobody another's.
+A restore adds a third pair, which an independent model-run test met. A customer who joined after the backup and is put back gives the same files as a new one with the name of a customer who came and went in the lost history. That counts as new too, as `a_report_for_a_name_that_the_backup_lacks` shows.
 A proxy's pattern cannot tell the former customer's users from the new one's if they have the same group. It stands for the present customer, since the proxy is believed about its groups.
 
 The converter works the same out from the rows that 0.5.0 and 0.6.0 noted for each plan. Of changes under earlier versions nothing is known. The state grows by one entry for each name that has such a second, and keeps it.

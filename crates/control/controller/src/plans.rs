@@ -221,10 +221,12 @@ impl Registry {
         (!is_edit).then_some(version)
     }
 
-    /// Whether this very edit has been made already. Its base can be in force again, because somebody took the edit back.
+    /// Whether these files may be left over from an edit that has been made already. Its base can be in force again, because
+    /// somebody took the edit back. None is left over if every controller has since started with the files in force.
     pub(crate) fn has_made(&self, draft: &Draft) -> bool {
         let mut since = self.revisions().skip_while(|it| Base::Digest(it.digest) != draft.base);
-        since.any(|it| it.digest == draft.digest)
+        let in_force = self.revisions().rfind(|it| !it.route.keeps_files());
+        in_force.is_some_and(|it| it.route != Route::Start) && since.any(|it| it.digest == draft.digest)
     }
 
     /// Whether a reload may go ahead.

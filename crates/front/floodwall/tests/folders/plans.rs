@@ -297,6 +297,17 @@ fn an_edit_that_was_taken_back_does_not_return_with_the_files_that_made_it() {
 }
 
 #[test]
+fn an_edit_that_a_restart_took_back_can_be_made_again_by_a_restart() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    let plain = read(cluster.dir(), "customers.csv");
+    for row in ["dune,192.0.2.0/24\n", "", "dune,192.0.2.0/24\n"] {
+        fs::write(cluster.dir().join("customers.csv"), plain.clone() + row).unwrap();
+        restart_controllers(&mut cluster);
+        assert_eq!(in_force(&cluster, "customers"), plain.clone() + row);
+    }
+}
+
+#[test]
 fn files_that_a_reload_refuses_are_refused_at_a_restart_too() {
     let mut cluster = Cluster::start(BINARY, Spec::default());
     let download = format!("# Based on plan 1\n{}", read(cluster.dir(), "customers.csv"));

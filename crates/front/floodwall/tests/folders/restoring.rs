@@ -62,6 +62,26 @@ fn a_backup_needs_the_command_and_does_not_bring_back_a_named_token_that_was_rev
 }
 
 #[test]
+fn a_report_for_a_name_that_the_backup_lacks_covers_no_time_in_which_it_may_have_been_anothers() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    let recorded_from = |cluster: &Cluster| {
+        eventually("a summary", || ask(cluster, "GET", "summary", Value::Null).1["recorded_from"].as_i64())
+    };
+    let now = || floodwall_testkit::unix_ms() as i64 / 1000;
+    eventually("some seconds of records", || (recorded_from(&cluster) < now() - 2).then_some(()));
+    stop_all(&mut cluster);
+    let stopped_in = now();
+    restore(&mut cluster, &["--from", "controller-1"]);
+    cluster.succeed(&["customer", "set", "dune", "192.0.2.0/24"]);
+    let tokens = ["acme", "dune"].map(|name| cluster.succeed(&["token", "add", name, "--customer", name]));
+    let begin_at_restore = tokens.map(|token| {
+        cluster.token = token.trim().into();
+        recorded_from(&cluster) >= stopped_in
+    });
+    assert_eq!(begin_at_restore, [false, true]);
+}
+
+#[test]
 fn controllers_that_ask_for_the_command_show_nothing_stored_to_a_token_that_was_renewed_since_the_backup() {
     let mut cluster = Cluster::start(BINARY, Spec::default());
     let secrets = cluster.dir().join("secrets");
