@@ -1,7 +1,7 @@
 """A cluster that blocks a new flood every 20 s, and a Prometheus that scrapes it as the manual says."""
 
 import itertools
-import signal  # noqa: F401
+import signal
 
 from connectors_rig import *
 
@@ -17,11 +17,13 @@ def repeat(seconds, action):
     threading.Thread(target=run, daemon=True).start()
 
 
-def move_clocks(cluster, seconds, *names):
-    """The nodes must have started with FLOODWALL_CLOCK_SKEW_DIR set to the cluster's root."""
-    for name in names:
-        with open(f"{cluster.root}/{name}", "w") as out:
-            out.write(str(1000 * seconds))
+def ration(cluster, name, stopped, running):
+    def turn():
+        cluster.signal(name, signal.SIGSTOP)
+        time.sleep(stopped)
+        cluster.signal(name, signal.SIGCONT)
+
+    repeat(running, turn)
 
 
 class Watch:

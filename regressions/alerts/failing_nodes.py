@@ -9,6 +9,11 @@ cluster = Cluster(CUSTOMERS, collectors=2)
 os.environ["FLOODWALL_CLOCK_SKEW_DIR"] = cluster.root
 
 
+def set_clock_ahead():
+    with open(cluster.root + "/enforcer-0", "w") as out:
+        out.write("5000")
+
+
 def overflow_socket():
     router = load_rig.Router(cluster, 1, collector=1)
     cluster.signal("collector-1", signal.SIGSTOP)
@@ -38,7 +43,7 @@ def unseat_and_then_lose_leaders():
 with cluster:
     watch, unseat = Watch(cluster), threading.Thread(target=unseat_and_then_lose_leaders, daemon=True).start
     watch.expect(780,
-                 FloodwallNodeClockWrong=lambda: move_clocks(cluster, 5, "enforcer-0"),
+                 FloodwallNodeClockWrong=set_clock_ahead,
                  FloodwallCollectorDropping=lambda: repeat(20, overflow_socket),
                  FloodwallNodeDown=lose_two_replicas,
                  FloodwallShardWithoutMajority=lose_two_replicas,

@@ -1,13 +1,17 @@
-"""The alerts on a cluster that sees nothing fire when its routers stop, and when the controllers' clocks are set far back."""
+"""The alerts on a cluster that sees nothing fire when its routers stop, and when its collector hangs while its replicas hardly run."""
 
 from alerts_rig import *
 
+
+def hang():
+    cluster.signal("collector-0", signal.SIGSTOP)
+    for name in cluster.role("aggregator"):
+        ration(cluster, name, 2, 0.2)
+
+
 own_network()
-cluster = Cluster(CUSTOMERS)
-os.environ["FLOODWALL_CLOCK_SKEW_DIR"] = cluster.root
-with cluster:
+with Cluster(CUSTOMERS) as cluster:
     watch = Watch(cluster)
-    watch.expect(480,
-                 FloodwallNoFlows=lambda: setattr(watch.traffic, "is_over", True),
-                 FloodwallWindowsStalled=lambda: move_clocks(cluster, -900, *cluster.role("controller")))
+    watch.expect(300, FloodwallNoFlows=lambda: setattr(watch.traffic, "is_over", True))
+    watch.expect(480, FloodwallWindowsStalled=hang)
 watch.judge()

@@ -7,15 +7,6 @@ own_network()
 cluster = Cluster("customer,prefix,host_pps,subnet_pps,prefix_pps\nacme,198.18.0.0/16,200k,,\nbolt,198.19.0.0/16,200k,unlimited,unlimited\n")
 
 
-def ration(name, stopped, running):
-    def turn():
-        cluster.signal(name, signal.SIGSTOP)
-        time.sleep(stopped)
-        cluster.signal(name, signal.SIGCONT)
-
-    repeat(running, turn)
-
-
 def storm():
     router = CacheRouter(cluster, 1, 1000, False)
     for first in itertools.cycle(range(0, 60000, 1000)):
@@ -27,6 +18,6 @@ with cluster:
     watch = Watch(cluster)
     watch.expect(400,
                  FloodwallStormTooLarge=threading.Thread(target=storm, daemon=True).start,
-                 FloodwallReplicaBehind=lambda: ration("aggregator-0-0", 0.09, 0.01),
-                 FloodwallControllerOverloaded=lambda: ration("controller-2", 0.45, 0.05))
+                 FloodwallReplicaBehind=lambda: ration(cluster, "aggregator-0-0", 0.09, 0.01),
+                 FloodwallControllerOverloaded=lambda: ration(cluster, "controller-2", 0.45, 0.05))
 watch.judge()
