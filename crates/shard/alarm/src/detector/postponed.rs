@@ -60,7 +60,7 @@ impl Detector {
         {
             return held.young.push_back((now, collector, alarm.signs.clone()));
         }
-        let into_part = (alarm.read_at.0 - PART_FROM_MS[self.watchlist.place.min(2)]).rem_euclid(1000);
+        let into_part = alarm.read_at.plus_ms(-PART_FROM_MS[self.watchlist.place.min(2)]).0.rem_euclid(1000);
         if !held.is_pressed || alarm.lacks.places.contains(&true) || into_part < PART_MS {
             return self.add_signs(collector, &alarm.signs);
         }
