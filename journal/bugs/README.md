@@ -230,6 +230,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Ordinary TCP kept a host with a SYN limit blocked for 30 minutes](usual-tcp-held-a-rule.md)
 - [Innocent traffic through a flow cache held a rule for that cache's timeout](usual-traffic-through-a-cache.md)
 - [A cover that waited at a full edge ended in mid-flood](waiting-cover-ends-in-mid-flood.md)
+- [An order on a subnet's cover ended its matches in mid-flood](order-ended-a-subnets-cover.md)
 
 ## Attack records and reports
 
@@ -670,3 +671,4 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Shares of a flood were false, or had no margin](false-shares-of-a-flood.md)
 - [Pages and the audit log said false things of rules and tokens](false-words-on-rules-and-tokens.md)
 - [A withdrawal that commits late cuts its record short](late-withdrawal-cuts-the-record.md)
+- [An alarm's time overflowed a subtraction](alarm-time-overflowed.md)

@@ -200,7 +200,8 @@ impl Decider {
         let is_large = |rule: &Rule| {
             let seen = self.watch_of(rule).map(|watch| watch.standing.seen).unwrap_or_default();
             rule.has_proved_large()
-                || quiet::overall_limit(rule, plan).is_some_and(|limit| limit.load(seen) >= LARGE)
+                || quiet::overall_limit(rule, ledger.notes(rule.target()), plan)
+                    .is_some_and(|limit| limit.load(seen) >= LARGE)
         };
         let grown = ledger.rules().filter(|rule| !rule.filter.seniority.is_large() && is_large(rule));
         let grown: Vec<_> =

@@ -293,13 +293,8 @@ impl Ledger {
         })
     }
 
-    /// A cover stays one under an operator's orders, for as long as it has its floods' matches.
     pub(crate) fn is_cover(&self, rule: &Rule) -> bool {
-        self.would_be_cover(&rule.filter, &rule.origin)
-    }
-
-    fn would_be_cover(&self, filter: &Filter, origin: &Origin) -> bool {
-        *origin == Origin::Cover || (!filter.classes.is_empty() && self.notes(filter.target).was_cover)
+        self.notes(rule.target()).is_cover(&rule.filter, &rule.origin)
     }
 
     /// The id of the next rule on a target.

@@ -46,7 +46,7 @@ impl Ledger {
     ) -> Filter {
         let seniority = filter.seniority.clone();
         let filter = permit.filter(filter.rule_id.clone(), filter.matching(), self.abilities);
-        let is_cover = self.would_be_cover(&filter, origin);
+        let is_cover = self.notes(filter.target).is_cover(&filter, origin);
         let steps = escalation::steps(permit.row, &filter, is_cover, orders, self.abilities);
         let mitigation = escalation::nearest(steps, step);
         let action = if mitigation == Mitigation::Blackhole { Action::Drop } else { filter.action };

@@ -9,7 +9,7 @@ use floodwall_model::{
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Hooks, Ledger, Rule, SealKey, policy};
+use crate::{Change, Hooks, Ledger, Origin, Rule, SealKey, policy};
 
 /// How many of a cover's floods are kept.
 const COVERED: usize = 16_384;
@@ -28,6 +28,11 @@ pub(crate) struct Notes {
 }
 
 impl Notes {
+    /// A cover stays one under an operator's orders, for as long as it has its floods' matches.
+    pub(crate) fn is_cover(&self, filter: &Filter, origin: &Origin) -> bool {
+        *origin == Origin::Cover || (!filter.classes.is_empty() && self.was_cover)
+    }
+
     fn cover(&mut self, evidence: &Crossing) {
         let covered = self.covered.get_or_insert_default();
         if covered.len() < COVERED {

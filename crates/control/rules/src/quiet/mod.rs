@@ -236,7 +236,7 @@ fn tell(account: &mut Account, rule: &Rule, count: &mut Count, Context { ledger,
         },
         effect: if rule.is_lifted() { Effect::default() } else { Effect::of(&rule.filter) },
     };
-    let wide = terms::wide(rule, plan);
+    let wide = terms::wide(rule, ledger.notes(rule.target()), plan);
     count.told = (plan.version, rule.installed_at.is_some());
     count.surely_flooded = wide.as_ref().map(|wide| terms::with_inner_rows(rule, wide, plan));
     account.handle_rule(rule.target(), answer, wide);

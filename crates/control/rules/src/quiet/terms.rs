@@ -6,11 +6,12 @@ use ipnet::IpNet;
 
 use crate::ledger::Notes;
 use crate::rule::add_crossed;
-use crate::{Context, Origin, Rule, policy};
+use crate::{Context, Rule, policy};
 
 /// What an operator's rule stops whole is no part of a flood that has widened it.
 pub(super) fn terms(rule: &Rule, notes: &Notes, plan: &Plan) -> Terms {
-    let (mut ceilings, own) = (ceilings(rule, plan), rule.filter.answered().without(rule.filter.classes));
+    let (mut ceilings, own) =
+        (ceilings(rule, notes, plan), rule.filter.answered().without(rule.filter.classes));
     if !rule.filter.classes.is_empty() {
         ceilings.iter_mut().for_each(|it| it.on.classes = it.on.classes.without(own));
     }
@@ -23,13 +24,13 @@ pub(super) fn plan_in(epoch: Epoch, context: Context<'_>) -> &Plan {
 }
 
 /// `None` for a host's rule.
-pub(super) fn wide(rule: &Rule, plan: &Plan) -> Option<Wide> {
+pub(super) fn wide(rule: &Rule, notes: &Notes, plan: &Plan) -> Option<Wide> {
     let (target, except) = (rule.target(), &rule.filter.except);
     (target.prefix_len() < target.max_prefix_len()).then(|| {
         let inner = plan.customers.inside(target).map(|row| row.prefix).filter(|row| *row != target);
         let mut inner_rows = policy::outermost(inner.chain(except.iter().copied()));
         inner_rows.retain(|row| except.binary_search(row).is_err());
-        let limit = overall_limit(rule, plan).filter(|_| rule.is_automatic()).unwrap_or(Limit::NONE);
+        let limit = overall_limit(rule, notes, plan).filter(|_| rule.is_automatic()).unwrap_or(Limit::NONE);
         let inner_limit = inner_limit(&inner_rows, plan);
         Wide { except: except.clone(), inner_rows, inner_limit, limit }
     })
@@ -52,8 +53,8 @@ fn sum(one: Limit, other: Limit) -> Limit {
 }
 
 /// The limit on all of a rule's traffic, or the tightest that any of a cover's floods crossed.
-pub(crate) fn overall_limit(rule: &Rule, plan: &Plan) -> Option<Limit> {
-    let overall = ceilings(rule, plan).into_iter().filter(|it| it.on.classes == ClassSet::ALL);
+pub(crate) fn overall_limit(rule: &Rule, notes: &Notes, plan: &Plan) -> Option<Limit> {
+    let overall = ceilings(rule, notes, plan).into_iter().filter(|it| it.on.classes == ClassSet::ALL);
     overall.filter(|it| it.each.is_none() || it.is_crossed).map(|it| it.on.limit).reduce(Limit::tighter)
 }
 
@@ -61,7 +62,7 @@ pub(crate) fn overall_limit(rule: &Rule, plan: &Plan) -> Option<Limit> {
 ///
 /// A cover stands for as long as its floods' own rules would, and its innocent addresses must not add up to hold it. So
 /// each host or subnet inside it is held to the limits in force, whichever of them its floods first crossed.
-fn ceilings(rule: &Rule, plan: &Plan) -> Vec<Ceiling> {
+fn ceilings(rule: &Rule, notes: &Notes, plan: &Plan) -> Vec<Ceiling> {
     let target = rule.target();
     let Some(row) = plan.customers.row_around(target) else {
         return Vec::new();
@@ -77,7 +78,7 @@ fn ceilings(rule: &Rule, plan: &Plan) -> Vec<Ceiling> {
     let is_by_chosen = !rule.is_alert() && rule.evidence.as_ref().is_none_or(|proof| proof.plan != 0);
     let total = row.limits.total().filter(|_| rule.is_for_total());
     let chosen = row.chosen_limit(target).tighter(total.unwrap_or(Limit::NONE));
-    if is_cover(rule) {
+    if notes.is_cover(&rule.filter, &rule.origin) || began_as_cover(rule) {
         let mut ceilings = vec![overall(chosen, None)];
         for level in [Level::Host, Level::Subnet] {
             let on = ClassLimit { classes: ClassSet::ALL, limit: row.limits.chosen(level) };
@@ -144,7 +145,7 @@ fn level_of(limit: Limit, row: &Row) -> Option<Level> {
     [Level::Host, Level::Subnet].into_iter().find(|level| may_be(row.limits.chosen(*level)))
 }
 
-/// Whether a rule stands for floods on other targets, even if an operator has taken it over.
-fn is_cover(rule: &Rule) -> bool {
-    rule.origin == Origin::Cover || rule.evidence.as_ref().is_some_and(|proof| proof.target != rule.target())
+/// Early releases kept no note that an operator's rule had been a cover.
+fn began_as_cover(rule: &Rule) -> bool {
+    rule.evidence.as_ref().is_some_and(|proof| proof.target != rule.target())
 }
