@@ -92,8 +92,9 @@ impl Bans {
             None if self.members.remembered.contains(&target) => None,
             None => ledger.answering(target),
         };
-        let overlaps = |spared: &IpNet| target.contains(spared) || spared.contains(&target);
-        cover.filter(|cover| !cover.is_lifted() && !cover.filter.except.iter().any(overlaps))
+        cover.filter(|cover| {
+            !cover.is_lifted() && floodwall_model::touching(&cover.filter.except, target).is_empty()
+        })
     }
 }
 

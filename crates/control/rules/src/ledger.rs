@@ -272,7 +272,7 @@ impl Ledger {
         let mut around = target;
         loop {
             let (nearest, rule) = self.rules.range(..=around).next_back()?;
-            let is_spared = || rule.filter.except.iter().any(|spared| spared.contains(&target));
+            let is_spared = || policy::is_spared(&rule.filter.except, target);
             if !nearest.contains(&target) {
                 // Any rule that holds the target and sorts before this one holds this one too.
                 around = enclosing(*nearest, target)?;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ALERTS;
 use super::incidents::Incidents;
-use crate::{Attack, Change, EndedBy, Ending, EventKind, Ledger, Rule};
+use crate::{Attack, Change, EndedBy, Ending, EventKind, Ledger, Rule, policy};
 
 /// So many ended attacks are kept for a controller that was away.
 const ENDED: usize = 10_000;
@@ -324,7 +324,7 @@ impl Ledger {
         std::iter::successors(Some(target), IpNet::supernet).filter_map(|net| self.rule(net)).find(|rule| {
             !rule.is_lifted()
                 && matches_all_of(&rule.filter, &alert.filter)
-                && !rule.filter.except.iter().any(|it| it.contains(&target) || target.contains(it))
+                && policy::touching(&rule.filter.except, target).is_empty()
         })
     }
 }
