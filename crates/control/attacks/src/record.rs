@@ -29,6 +29,8 @@ pub struct Head {
     pub customer: String,
     pub began_at: Time,
     pub ended_at: Option<Time>,
+    /// As in [`Attack`].
+    pub(crate) postponed_ms: i64,
     /// Earlier seconds are another owner's or another attack's.
     pub(crate) counts_from: Epoch,
     /// When the recorder last added to it or, once it has ended, when its story was told.
@@ -41,7 +43,7 @@ pub struct Head {
 
 impl Head {
     pub(crate) fn of(attack: &Attack, rule: &Rule, totals: Totals, updated_at: Time) -> Self {
-        let Attack { target, began_at, ended_at, counts_from, .. } = *attack;
+        let Attack { target, began_at, ended_at, postponed_ms, counts_from, .. } = *attack;
         let (id, customer) = (attack.id.clone(), attack.customer.clone());
         Self {
             id,
@@ -49,6 +51,7 @@ impl Head {
             customer,
             began_at,
             ended_at,
+            postponed_ms,
             counts_from,
             updated_at,
             totals,
@@ -140,9 +143,10 @@ impl Head {
         (self.began_at, self.id.clone())
     }
 
-    /// An end is final, and the earlier of two stands: a restored ledger can end an attack again.
-    fn ending(&self) -> Option<Reverse<Time>> {
-        self.ended_at.map(Reverse)
+    /// An end is final, and the earlier of two stands: a restored ledger can end an attack again. Only the date of its commit
+    /// can move it.
+    fn ending(&self) -> Option<(Reverse<Time>, i64)> {
+        self.ended_at.map(|at| (Reverse(at.plus_ms(-self.postponed_ms)), self.postponed_ms))
     }
 
     /// Whether it has an end that another copy, which reaches to this second, knows nothing of and runs past.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use floodwall_account::{Account, HINDSIGHT_SECONDS, KEPT_SECONDS, Second};
 use floodwall_model::{Bounds, ClassSet, Epoch, NodeName, Plans, RuleId, Time, Volume};
-use floodwall_rules::{Attack, Ledger, Rule, Sighting};
+use floodwall_rules::{Attack, Ending, Ledger, Rule, Sighting};
 use foldhash::HashMap;
 use ipnet::IpNet;
 use rangemap::RangeSet;
@@ -23,8 +23,8 @@ use crate::totals::Totals;
 
 /// The most changes or targets that one call takes on, so that it holds no lock for long.
 pub(crate) const BATCH: usize = 256;
-/// An end is dated when it is proposed, and can be committed this much later.
-const COMMIT_SECONDS: Epoch = 3;
+/// An end can be committed this much later than it is dated.
+const COMMIT_SECONDS: Epoch = Ending::PROMPT_MS / 1000 + 1;
 /// A wide target's second can lose a flood to a narrower target that is proved this much later.
 const NARROWER_SECONDS: Epoch = 8;
 /// This part of a second's drops may count in the next one. It allows for counters that are read at every moment.
@@ -255,6 +255,8 @@ impl Recorder {
     fn handle_attack(&mut self, attack: &Arc<Attack>, rule: Option<&Arc<Rule>>, now: Epoch) {
         let mut on_target = self.open.get_mut(&attack.target).into_iter().flatten();
         if let Some(open) = on_target.find(|open| open.attack.id == attack.id) {
+            let gained = open.attack.seconds().end..attack.seconds().end.min(now + 1);
+            open.unsaved.extend(Some(gained).filter(|it| !it.is_empty()));
             (open.attack, open.details_saved_at) = (attack.clone(), None);
             rule.into_iter().for_each(|rule| open.follow(rule));
         } else if let Some(rule) = rule {

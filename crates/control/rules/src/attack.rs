@@ -33,6 +33,9 @@ pub struct Attack {
     pub began_at: Time,
     /// Behind late export, a target can have changed hands before `began_at`.
     pub ended_at: Option<Time>,
+    /// By how much its end was moved, because it was committed late.
+    #[serde(default)]
+    pub postponed_ms: i64,
     /// Earlier seconds are another owner's or another attack's.
     pub counts_from: Epoch,
     /// The last second of the proof, whose owner has the attack.
@@ -94,6 +97,7 @@ impl Attack {
             only_ordered_since: None,
             began_at: rule.detected_at,
             ended_at: None,
+            postponed_ms: 0,
             counts_from,
             proved_in: span_end.map_or(rule.detected_at, |at| at.min(rule.detected_at)).epoch(),
             next_owners: Vec::new(),

@@ -76,6 +76,8 @@ pub enum Command {
     Inherit(Vec<(IpNet, RuleId, u64, Matching)>),
     /// Has these targets' orders that end by these times answer no flood any more.
     Notice(Vec<(IpNet, Time)>),
+    /// These rules' ends were committed at this time, well after they were proposed.
+    StoodUntil(Vec<RuleId>, Time),
 }
 
 /// A rule, named by its target, id and version, and its next step.

@@ -18,6 +18,7 @@ use crate::covered::Unnoted;
 use crate::edges::Edges;
 use crate::flood::{self, Flood, holds_only};
 use crate::installations::Installations;
+use crate::late_ends::LateEnds;
 use crate::orphans::Hearing;
 use crate::pending::Pending;
 use crate::quiet::{Alerts, Heard, Standing, TimeSteps};
@@ -73,6 +74,7 @@ pub struct Decider {
     pub(crate) since: Epoch,
     time: TimeSteps,
     pub(crate) installations: Installations,
+    pub(crate) late_ends: LateEnds,
     /// The alerts whose floods rules have come to block.
     pub(crate) answered: BTreeSet<IpNet>,
     followed_version: u64,
@@ -182,6 +184,7 @@ impl Decider {
 
     pub fn handle_commit(&mut self, context: Context<'_>) {
         let ledger = context.ledger;
+        self.late_ends.handle_commit(&self.edges, context);
         let has_changed = std::mem::replace(&mut self.followed_version, ledger.version()) != ledger.version();
         let stamp =
             std::mem::replace(&mut self.followed_stamp, (!context.is_tentative).then(|| ledger.stamp()));

@@ -104,6 +104,7 @@ impl Ledger {
             Command::SealWith(key) => _ = self.tail.seal_key.get_or_insert(*key),
             Command::Enlarge(rules) => self.enlarge(rules, at),
             Command::Acknowledged(rules) => self.acknowledged(rules),
+            Command::StoodUntil(rules, until) => self.stood_until(rules, *until, plan),
             Command::Peaked(rules) => self.peaked(rules, at),
             Command::Narrow(rules) => self.narrow(rules, at, plan),
             Command::Sift(rules) => self.sift(rules, at),
@@ -311,6 +312,18 @@ impl Ledger {
             {
                 Arc::make_mut(rule).redate(*at);
             }
+        }
+    }
+
+    fn stood_until(&mut self, rules: &[RuleId], until: Time, plan: &Plan) {
+        let named = std::collections::BTreeSet::from_iter(rules);
+        for rule in
+            self.journal.history.iter_mut().rev().filter(|it| named.contains(it.id())).take(named.len())
+        {
+            let rule = Arc::make_mut(rule);
+            let ending = rule.ending.iter_mut().map(|it| &mut it.at);
+            ending.chain(rule.timeline.last_mut().map(|it| &mut it.at)).for_each(|at| *at = until.max(*at));
+            self.attacks.postpone_end(rule, until, plan);
         }
     }
 

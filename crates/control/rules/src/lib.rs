@@ -17,6 +17,7 @@ mod expiry;
 mod flood;
 mod installations;
 mod journal;
+mod late_ends;
 mod ledger;
 mod order;
 mod orphans;

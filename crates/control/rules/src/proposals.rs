@@ -13,7 +13,9 @@ impl Decider {
     /// What the leader should propose now.
     pub fn poll_commands(&mut self, context: Context<'_>) -> Vec<Command> {
         let recounted = std::mem::take(&mut self.recounted);
-        let mut commands = self.decisions(recounted, context);
+        // This goes first, so that a target's next attack begins where the last really ended.
+        let mut commands = Vec::from_iter(self.late_ends.commands(context.ledger));
+        commands.extend(self.decisions(recounted, context));
         commands.extend(self.dismissals(context));
         if recounted {
             let records = [

@@ -227,6 +227,11 @@ impl Rule {
     }
 }
 
+impl Ending {
+    /// An end is dated from its proposal, unless its commit came more than this much later.
+    pub const PROMPT_MS: i64 = 2000;
+}
+
 /// Adds limits to those that a flood has crossed, keeping the tightest for each set of classes.
 pub(crate) fn add_crossed<'a>(
     crossed: &mut Vec<ClassLimit>,

@@ -169,6 +169,7 @@ fn head(old: old::Head, story: &serde_json::Value, curves: &Table<'_>) -> Head {
         customer: &old.customer,
         began_at: old.began_at,
         ended_at: old.ended_at,
+        postponed_ms: 0_i64,
         counts_from: if old.id.contains('.') { old.began_at.epoch() } else { Epoch::MIN },
         updated_at: old.updated_at,
         totals: fields! {

@@ -449,3 +449,34 @@ fn a_record_that_a_change_of_hands_has_ended_keeps_its_story_while_its_rule_goes
     controller.hear(START + 50..START + 55);
     assert_eq!(story(&controller), told, "after a restart");
 }
+
+#[test]
+fn a_record_lasts_until_its_rules_end_was_committed_whichever_copy_heard_of_that() {
+    let [mut told, untold] = [(); 2].map(|()| {
+        let mut controller = Controller::under_attack();
+        controller.hear(START..START + 5);
+        controller.is_current = false;
+        controller.hear(START + 5..START + 30);
+        let version = controller.ledger.version();
+        controller.apply(&Command::Quiet(vec![(target(), "r1".into(), version)]), Time::start_of(START + 3));
+        controller.is_current = true;
+        controller.hear(START + 30..START + 31);
+        controller
+    });
+    told.apply(
+        &Command::StoodUntil(vec!["r1".into()], Time::start_of(START + 30)),
+        Time::start_of(START + 32),
+    );
+    told.save(START + 40);
+    for Record { head, .. } in
+        [told.get(1), told.get(1).merge(untold.get(1)), untold.get(1).merge(told.get(1))]
+    {
+        assert_eq!(head.ended_at, Some(Time::start_of(START + 30)));
+        assert_eq!((head.totals.volume(), head.is_complete()), (packets(100_000), true));
+    }
+    told.alert(target(), START + 41);
+    assert_eq!(
+        told.ledger.attacks().of(told.ledger.alert(target()).unwrap()).unwrap().counts_from,
+        START + 31
+    );
+}

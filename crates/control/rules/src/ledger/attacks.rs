@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use floodwall_model::{Action, Crossing, Epoch, Filter, Plans, RuleId, Time};
+use floodwall_model::{Action, Crossing, Epoch, Filter, Plan, Plans, RuleId, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -122,6 +122,24 @@ impl Attacks {
             change(&mut attack);
             self.put(attack);
         }
+    }
+
+    /// Moves the end of a rule's attack, unless the time since may be another rule's or another owner's.
+    pub(super) fn postpone_end(&mut self, rule: &Rule, until: Time, plan: &Plan) {
+        let (slot, serial) = (slot_of(rule), self.serial() + 1);
+        let is_kept =
+            |it: &Attack| plan.customers.row_around(it.target).is_none_or(|row| row.customer == it.customer);
+        let own =
+            self.newest(slot).filter(|it| it.rule == *rule.id() && it.ended_at < Some(until) && is_kept(it));
+        let Some(mut attack) = own.map(|it| Attack::clone(it)) else { return };
+        let proposed = attack.ended_at.replace(until);
+        attack.postponed_ms += proposed.map_or(0, |at| until.ms_since(at));
+        attack.answers.last_mut().into_iter().for_each(|it| it.until = Some(until));
+        let former = self.newest.insert(slot, serial).expect("it is the newest");
+        self.ended.remove(self.ended.partition_point(|it| *it < former));
+        self.ended.push_back(serial);
+        self.by_change.remove(&former);
+        self.by_change.insert(serial, attack.into());
     }
 
     fn forget_oldest(&mut self, now: Time) {

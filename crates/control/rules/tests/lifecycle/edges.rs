@@ -98,3 +98,20 @@ fn a_dead_edge_that_was_full_keeps_no_flood_from_a_rule() {
     rig.flood("2001:db8::7/128", Class::Ntp);
     assert_eq!(rig.targets(), ["10.0.0.0/22", "2001:db8::7/128"]);
 }
+
+#[test]
+fn an_end_is_dated_by_its_late_commit_unless_an_edge_had_already_heard_of_it() {
+    for (waits, has_heard, is_moved) in [(25, false, true), (25, true, false), (1, false, false)] {
+        let mut rig = Rig::flooded();
+        rig.pass(3, &Second::quiet());
+        let (withdrawal, asked_at) = (withdraw(&rig.rule(VICTIM), 300), rig.now);
+        let stuck_at = has_heard.then(|| rig.ledger.version() + 1);
+        rig.pass(waits, &Second { stuck_at, ..Second::quiet() });
+        rig.ledger.apply(&withdrawal, asked_at, &rig.plan).unwrap();
+        let committed_at = rig.now;
+        rig.pass(5, &Second::quiet());
+        let ended_at = rig.ledger.history().next().unwrap().ending.as_ref().unwrap().at;
+        let expected = if is_moved { committed_at..=committed_at.plus_ms(1000) } else { asked_at..=asked_at };
+        assert!(expected.contains(&ended_at), "{waits} s, {has_heard}: {ended_at:?} for {expected:?}");
+    }
+}
