@@ -54,12 +54,13 @@ impl Account {
         }
     }
 
-    /// Judges one second of a total that has rules on these targets, and notes in their books how much it was at least.
+    /// Judges one second of a total that has rules or alerts on these targets, and notes in their books how much it was at least.
     pub fn judge_total(
         &mut self,
         (customer, limit): (&str, Limit),
         epoch: Epoch,
         rules: &[(IpNet, &Terms)],
+        alerts: &[IpNet],
     ) -> Verdict {
         let export = self.customers.seconds.get(&epoch).and_then(|second| second.get(customer)).copied();
         let (CustomerExport { left, judged }, is_whole) = export.unwrap_or_default();
@@ -81,7 +82,7 @@ impl Account {
             }
         }
         let (least, most) = (least.larger(judged), most.larger(judged + hidden));
-        for (target, _) in rules {
+        for target in rules.iter().map(|(target, _)| target).chain(alerts) {
             if let Some(book) = self.books.get_mut(target).filter(|it| it.entries.get(epoch).total != least) {
                 book.entries.open(epoch).total = least;
                 mark(&mut self.queues, *target, book, Changed::of([epoch]));

@@ -89,6 +89,7 @@ impl Counts {
                 Some(touched) => touched.collect(),
                 None => ledger
                     .rules()
+                    .chain(ledger.alerts().filter(|it| it.is_for_total()))
                     .map(|it| it.target())
                     .chain(self.rules.keys().chain(self.alerts.keys()).copied())
                     .collect(),
@@ -97,7 +98,7 @@ impl Counts {
         let covers = BTreeSet::from_iter(touched.iter().copied().filter(is_cover));
         for target in touched {
             let rule = ledger.rule(target);
-            self.totals.follow(target, rule.is_some_and(|rule| rule.is_for_total()));
+            self.totals.follow(target, ledger);
             if self.rules.get(&target).is_some_and(|count| rule.is_none_or(|rule| *rule.id() != count.id)) {
                 let version = ledger.past(target).map_or(ledger.version(), |past| past.generation);
                 let mut wider = std::iter::successors(target.supernet(), IpNet::supernet);
@@ -147,6 +148,7 @@ impl Counts {
                 counted.unseen.push(target);
             }
             if let Some(alert) = ledger.alert(target) {
+                self.totals.takes(target, &epochs, context.plan);
                 let count =
                     self.alerts.entry(target).or_insert_with(|| Count::new(alert, alert.detected_at.epoch()));
                 epochs.iter().for_each(|epoch| {

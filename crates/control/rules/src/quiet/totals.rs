@@ -7,11 +7,13 @@ use floodwall_model::{Epoch, Plan, Row, ShardId};
 use ipnet::IpNet;
 
 use super::terms::{plan_in, terms};
-use crate::{Context, Rule};
+use crate::{Context, Ledger, Rule};
 
 #[derive(Debug, Default)]
 pub(super) struct Totals {
     targets: BTreeSet<IpNet>,
+    /// Those that have only an alert for a total. It ends by its own proofs, but its record needs the total too.
+    alerted: BTreeSet<IpNet>,
     /// By customer, the seconds that wait to be judged.
     changed: BTreeMap<String, BTreeSet<Epoch>>,
     /// When the shards were last told of the targets.
@@ -23,13 +25,21 @@ fn row_with_total(target: IpNet, plan: &Plan) -> Option<&Row> {
 }
 
 impl Totals {
-    pub(super) fn follow(&mut self, target: IpNet, is_for_total: bool) {
-        _ = if is_for_total { self.targets.insert(target) } else { self.targets.remove(&target) };
+    pub(super) fn follow(&mut self, target: IpNet, ledger: &Ledger) {
+        let rule = ledger.rule(target);
+        let alert = ledger.alert(target).filter(|_| rule.is_none());
+        for (set, it) in [(&mut self.targets, rule), (&mut self.alerted, alert)] {
+            _ = if it.is_some_and(|it| it.is_for_total()) { set.insert(target) } else { set.remove(&target) };
+        }
     }
 
-    /// Takes a target's changed seconds, if its rule is for a total.
+    /// Takes a target's changed seconds, if its rule or alert is for a total.
     pub(super) fn takes(&mut self, target: IpNet, epochs: &[Epoch], plan: &Plan) -> bool {
-        let row = self.targets.get(&target).and_then(|target| row_with_total(*target, plan));
+        let row = self
+            .targets
+            .get(&target)
+            .or(self.alerted.get(&target))
+            .and_then(|target| row_with_total(*target, plan));
         row.inspect(|row| self.changed.entry(row.customer.clone()).or_default().extend(epochs)).is_some()
     }
 
@@ -47,8 +57,9 @@ impl Totals {
         // A second that is still unread when it is due says why the rules are held.
         changed.values_mut().for_each(|epochs| _ = epochs.insert(context.now.epoch() - DUE_SECONDS));
         let mut groups = BTreeMap::new();
-        for rule in self.targets.iter().take_while(|_| !changed.is_empty()).filter_map(|it| ledger.rule(*it))
-        {
+        let rules = self.targets.iter().filter_map(|it| ledger.rule(*it));
+        let alerts = self.alerted.iter().filter_map(|it| ledger.alert(*it));
+        for rule in rules.chain(alerts).take_while(|_| !changed.is_empty()) {
             if let Some(row) =
                 row_with_total(rule.target(), plan).filter(|it| changed.contains_key(&it.customer))
             {
@@ -57,6 +68,7 @@ impl Totals {
         }
         let judge = |(row, rules): (&Row, Vec<&'a Rule>)| {
             let newest = row.limits.total()?;
+            let (alerts, rules): (Vec<_>, Vec<_>) = rules.into_iter().partition(|it| it.is_alert());
             let terms =
                 Vec::from_iter(rules.iter().map(|rule| terms(rule, ledger.notes(rule.target()), plan)));
             let verdict = |&epoch: &Epoch| {
@@ -66,13 +78,17 @@ impl Totals {
                 let then = row_with_total(row.prefix, plan_in(epoch, context))
                     .filter(|it| it.customer == row.customer);
                 let total = (&*row.customer, then.and_then(|it| it.limits.total()).unwrap_or(newest));
-                let verdict = account.judge_total(total, epoch, &standing);
+                let alerted = alerts.iter().filter(|it| it.detected_at.epoch() <= epoch);
+                let alerted = Vec::from_iter(alerted.map(|it| it.target()));
+                let verdict = account.judge_total(total, epoch, &standing, &alerted);
                 for (target, _) in standing.iter().filter(|_| verdict == Verdict::Flood) {
                     account.handle_flood(*target, epoch - 1..=epoch);
                 }
                 let is_doubted = epoch <= context.now.epoch() - DUE_SECONDS
                     && !matches!(verdict, Verdict::Flood | Verdict::Quiet);
-                standing.iter().for_each(|(target, _)| account.doubt_total(*target, epoch, is_doubted));
+                for target in standing.iter().map(|(target, _)| target).chain(&alerted) {
+                    account.doubt_total(*target, epoch, is_doubted);
+                }
                 (epoch, verdict)
             };
             let verdicts = changed[&row.customer].iter().map(verdict).collect();
@@ -85,7 +101,7 @@ impl Totals {
     pub(super) fn poll_named(&mut self, plan: &Plan, now: Epoch) -> BTreeMap<ShardId, Vec<IpNet>> {
         let (is_due, mut named) =
             (std::mem::replace(&mut self.named_in, now) != now, BTreeMap::<_, Vec<_>>::new());
-        for target in self.targets.iter().take_while(|_| is_due) {
+        for target in self.targets.iter().chain(&self.alerted).take_while(|_| is_due) {
             if let Some(row) = row_with_total(*target, plan) {
                 named.entry(plan.home_of(&row.customer)).or_default().push(*target);
             }

@@ -86,3 +86,21 @@ fn the_parts_of_a_flood_at_ten_times_a_total_get_the_last_tenth_of_the_budget() 
         assert_eq!([rig.targets().len(), rig.large().len()], [18 + places; 2]);
     }
 }
+
+#[test]
+fn the_total_is_noted_for_an_alert_too_and_is_in_doubt_while_it_is_not_read() {
+    for (left, noted) in [(Some(2500), (2500, false)), (None, (0, true))] {
+        let mut rig = Rig::new();
+        set_total(&mut rig, Some(2000));
+        rig.apply(floodwall_rules::Command::Pause(true)).unwrap();
+        pick(&mut rig, VICTIM);
+        rig.left_of_total = left;
+        for _ in 0..10 {
+            rig.hear_unseen(VICTIM);
+            rig.pass(3, &Second::quiet());
+        }
+        let epoch = rig.now.epoch() - 15;
+        let second = rig.account().second(net(VICTIM), epoch);
+        assert_eq!((second.customer_total().packets, second.is_total_doubted()), noted);
+    }
+}
