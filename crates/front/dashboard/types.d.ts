@@ -89,7 +89,13 @@ type Rule = {
   matches_text: string;
   collateral: number | null;
   separable: boolean | null;
-  orders: { what: string; rate_limit_bps: number | null; by: string; expires_at: number | null }[];
+  orders: {
+    what: string;
+    rate_limit_bps: number | null;
+    by: string;
+    comment?: string;
+    expires_at: number | null;
+  }[];
   expires_at: number | null;
   revision: number;
   except: string[];

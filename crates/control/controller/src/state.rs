@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use floodwall_config::words;
 use floodwall_consensus::Machine;
-use floodwall_model::{Lineage, NodeName, Place, Plan, Plans, Role, Time};
-use floodwall_rules::{Command, Ledger, Origin, Refusal, Rule};
+use floodwall_model::{Lineage, Match, NodeName, Place, Plan, Plans, Role, Time};
+use floodwall_rules::{Command, Ledger, Measure, Origin, Refusal, Rule};
 use floodwall_wire::link::{FolderTokens, Seen};
 use floodwall_wire::rules::Reached;
 use serde::{Deserialize, Serialize};
@@ -255,10 +256,16 @@ impl State {
 
     fn answer(&mut self, mut deed: Deed, request: Request, at: Time) -> Result<Outcome, Denial> {
         self.access.admit(&deed.by, at)?;
+        let replaced = match &request {
+            Request::Rules(Command::Replace(block)) => self.ledger.rule(block.target.trunc()).cloned(),
+            _ => None,
+        };
         let (outcome, result) = match request {
             Request::Rules(command) => match self.command(&[command], at) {
                 Outcome::Rules(Ok(rule)) => {
                     let result = rule.as_ref().map(|rule| format!("{} {}", rule.target(), rule.id()));
+                    deed.subject
+                        .extend(replaced.zip(rule.as_ref()).map(|(old, new)| removals(&old, new, at)));
                     (Outcome::Rules(Ok(rule)), result)
                 }
                 refused => return Ok(refused),
@@ -289,6 +296,21 @@ impl State {
         self.access.record(deed, at);
         Ok(outcome)
     }
+}
+
+/// The orders that a replacement has taken out of a rule, for the audit log.
+fn removals(old: &Rule, new: &Rule, at: Time) -> String {
+    let removed = old.orders.iter().filter(|order| !new.orders.contains(order)).map(|order| {
+        let what = match order.measure {
+            Measure::Match { selector, action } => {
+                words::matches(&[Match { selector, action: action.unwrap_or(old.filter.action) }])
+            }
+            Measure::Step { step, .. } => step.to_string(),
+        };
+        let left = order.until.map(|until| format!(", with {} s left", until.ms_since(at).max(0) / 1000));
+        format!("; removed {what} by {}{}", order.by, left.unwrap_or_default())
+    });
+    removed.collect()
 }
 
 fn files_of(controller: &str) -> Actor {

@@ -19,6 +19,9 @@ pub enum Measure {
 pub struct Order {
     pub measure: Measure,
     pub by: String,
+    /// `None` in an order from 0.6.0 or before, whose rule kept only the latest.
+    #[serde(default)]
+    pub comment: Option<String>,
     /// The version of the rule set in which it was given.
     pub since: u64,
     pub until: Option<Time>,

@@ -236,9 +236,10 @@ fn story(story: Story) -> Result<()> {
     )?;
     let orders = rule.orders.iter().map(|order| {
         let limit = order.rate_limit_bps.map(|bps| units::scaled(bps as f64, "bps"));
-        vec![order.what.clone(), or_dash(limit), order.by.clone(), or_dash(order.expires_at.map(moment))]
+        let until = or_dash(order.expires_at.map(moment));
+        vec![order.what.clone(), or_dash(limit), order.by.clone(), until, order.comment.clone()]
     });
-    section(&["ORDER", "RATE LIMIT", "BY", "UNTIL"], orders)?;
+    section(&["ORDER", "RATE LIMIT", "BY", "UNTIL", "REASON"], orders)?;
     let steps = story.timeline.iter().map(|step| {
         vec![moment(step.at), format!("{:+} ms", step.at.ms_since(rule.detected_at)), step.what.clone()]
     });

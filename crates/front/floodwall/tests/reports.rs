@@ -47,3 +47,25 @@ fn a_rule_names_everyone_with_an_order_and_the_audit_log_tells_a_replacement() {
     assert_eq!(eventually("a replacement", || order("bob", "gre", true)), [false, true]);
     assert!(cluster.succeed(&["audit"]).contains("gre, replacing all earlier orders"));
 }
+
+#[test]
+fn each_order_keeps_its_own_reason_and_the_audit_log_names_those_that_a_replacement_removed() {
+    let cluster = Cluster::start(env!("CARGO_BIN_EXE_floodwall"), Spec::default());
+    let order = |by: &str, what: &str, comment: &str, replace: bool| {
+        let body = serde_json::json!({ "target": "198.18.0.7", "matches": [what], "by": by, "comment": comment, "replace": replace });
+        eventually("an order", || {
+            let (code, rule) = cluster.request("POST", "controller-0", "/api/v1/rules", &body);
+            (code == 200).then_some(rule)
+        })
+    };
+    order("ana", "icmp", "pings", false);
+    let rule = order("bob", "esp", "tunnels", false);
+    assert_eq!(
+        [0, 1].map(|place| rule["orders"][place]["comment"].as_str()),
+        [Some("pings"), Some("tunnels")]
+    );
+    assert!(["pings", "tunnels"].iter().all(|it| rule["reason"].to_string().contains(it)), "{rule}");
+    order("bob", "gre", "", true);
+    let log = cluster.succeed(&["audit"]);
+    assert!(log.contains("removed icmp by ana") && log.contains("removed esp by bob"), "{log}");
+}

@@ -44,7 +44,8 @@ impl Ledger {
             // One that is given again keeps its turn at a full edge.
             let since =
                 before.iter().find(|old| old.measure == measure).map_or(self.version + 1, |it| it.since);
-            let new = Order { measure, by: block.by.clone(), since, until, ending_from: None };
+            let comment = Some(block.comment.clone());
+            let new = Order { measure, by: block.by.clone(), comment, since, until, ending_from: None };
             is_in_vain &= orders.iter().any(|old| old.holds(&new, by_row) && !new.holds(old, by_row));
             if orders.iter().all(|old| !old.always_holds(&new) || new.always_holds(old)) {
                 orders.retain(|old| !new.always_holds(old));
@@ -142,6 +143,9 @@ impl Ledger {
             return;
         }
         let origin = match orders.last() {
+            Some(Order { by, comment: Some(comment), .. }) => {
+                Origin::Operator { by: by.clone(), comment: comment.clone() }
+            }
             Some(_) if matches!(&rule.origin, Origin::Operator { by, .. } if orders.iter().any(|it| it.by == *by)) => {
                 rule.origin.clone()
             }

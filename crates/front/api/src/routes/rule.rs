@@ -7,6 +7,7 @@ use floodwall_model::{
 };
 use floodwall_rules::{Attack, Change, EdgeView, EndedBy, Measure, Origin, Unblocked};
 use ipnet::IpNet;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -129,6 +130,9 @@ pub struct Order {
     pub what: String,
     pub rate_limit_bps: Option<u64>,
     pub by: String,
+    /// The reason that was given with it.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub comment: String,
     #[schema(value_type = Option<i64>)]
     pub expires_at: Option<Time>,
 }
@@ -141,7 +145,8 @@ impl Order {
             }
             Measure::Step { step, .. } => (step.to_string(), None),
         };
-        Self { what, rate_limit_bps, by: order.by.clone(), expires_at: order.until }
+        let comment = order.comment.clone().unwrap_or_default();
+        Self { what, rate_limit_bps, by: order.by.clone(), comment, expires_at: order.until }
     }
 }
 
@@ -239,10 +244,13 @@ impl Rule {
             Origin::Automatic => (Source::Automatic, None),
             Origin::Cover => (Source::Cover, None),
             Origin::Operator { by, comment, .. } => {
-                let latest = if comment.is_empty() { by.clone() } else { format!("{by}: {comment}") };
-                let others = rule.orders.iter().map(|it| &it.by).filter(|it| *it != by);
-                let others = std::collections::BTreeSet::from_iter(others).into_iter();
-                (Source::Operator, Some(others.fold(latest, |all, other| format!("{other} and {all}"))))
+                let words = |by: &str, comment: &str| match comment {
+                    "" => by.to_owned(),
+                    _ => format!("{by}: {comment}"),
+                };
+                let orders = rule.orders.iter().filter(|it| it.comment.is_some() || it.by != *by);
+                let each = orders.map(|it| words(&it.by, it.comment.as_deref().unwrap_or_default()));
+                (Source::Operator, Some(each.chain([words(by, comment)]).unique().join("; ")))
             }
             Origin::Alert(why) => (Source::Alert, Some(why.to_string())),
         };

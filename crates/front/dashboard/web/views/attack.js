@@ -249,7 +249,7 @@ function timelinePanel({ span_end, timeline, detected_at }) {
 /** @param {Story} rule */
 function rulePanel(rule) {
   /** @param {Rule["orders"][0]} order */
-  const order = ({ what, rate_limit_bps, by, expires_at }) =>
+  const order = ({ what, rate_limit_bps, by, comment, expires_at }) =>
     h(
       "div",
       null,
@@ -257,6 +257,7 @@ function rulePanel(rule) {
       rate_limit_bps && ` over ${si(rate_limit_bps, "bit/s")}`,
       ` by ${by}`,
       rule.live && expires_at && `, until ${untilThen(expires_at)}`,
+      comment && `: ${comment}`,
     );
   const content = facts([
     ["Matches", matched(rule)],
