@@ -71,6 +71,10 @@ def counted(source):
     return noting
 
 
+def packets_sent():
+    return sum(samples * rate for samples, _, rate in (struct.unpack("!III", it[-12:]) for it in sent_records))
+
+
 def volume_holds(cluster, end):
     """Judges the period's volume, once the records of floods that end then are saved, and their rules are withdrawn."""
     sleep_until(end + 10)
@@ -78,6 +82,6 @@ def volume_holds(cluster, end):
         must(cluster, f"/rules/{rule['id']}", method="DELETE")
     time.sleep(10)
     volume = must(cluster, "/summary")["summary"]["volume"]
-    sent = sum(samples * rate for samples, _, rate in (struct.unpack("!III", it[-12:]) for it in sent_records))
+    sent = packets_sent()
     least, most = volume["at_least"]["packets"], volume["at_most"]["packets"]
     return 0.95 * least <= sent <= 1.05 * most, f"{sent:,} packets were sent, and the volume is {least:,} to {most:,}"

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::access::Caller;
+use super::by_hand::BlockedByHand;
 use super::summary::{Brief, Digest, Digester, Fate, Sum, keep_first};
 use crate::{Api, Error};
 
@@ -103,20 +104,24 @@ pub(super) async fn find(
         held_from,
         ..Search::default()
     };
+    let mut add = |attack: Brief| {
+        all.add(&attack);
+        days.entry(attack.began_at.epoch().div_euclid(DAY) * DAY).or_default().add(&attack);
+        if customer.is_none() {
+            customers.entry(attack.customer.clone()).or_default().add(&attack);
+        }
+        if attack.outcome != Fate::Outbound {
+            keep_first(&mut largest, MOST_LARGEST, attack.rank(), attack);
+        }
+    };
+    let mut by_hand = BlockedByHand::default();
     let survey = api.attacks.survey(search, |head| {
         if head.is_attack() && head.onset() < to {
-            let attack = Brief::new(head);
-            all.add(&attack);
-            days.entry(attack.began_at.epoch().div_euclid(DAY) * DAY).or_default().add(&attack);
-            if customer.is_none() {
-                customers.entry(attack.customer.clone()).or_default().add(&attack);
-            }
-            if attack.outcome != Fate::Outbound {
-                keep_first(&mut largest, MOST_LARGEST, attack.rank(), attack);
-            }
+            by_hand.sift(head).into_iter().for_each(&mut add);
         }
     });
     let (unheard, unwatched) = tokio::join!(survey, api.attacks.unwatched());
+    by_hand.finish().for_each(add);
     // A misspelt name must not read as a quiet month.
     if let Some(name) = customer.as_ref().filter(|_| unheard.is_ok() && days.is_empty())
         && !api.plan()?.customers.rows().iter().any(|row| row.customer == *name)

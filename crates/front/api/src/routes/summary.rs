@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 
 use floodwall_attacks::Head;
-use floodwall_model::{Bounds, Class, RuleId, Time, Volume};
+use floodwall_model::{Bounds, Class, ClassSet, RuleId, Time, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -94,7 +94,7 @@ impl Brief {
         let (gist, times) = (&head.gist, head.time_to_block());
         let mut brief = Self {
             peak: Figure::default(),
-            began_at: Time::start_of(head.first_second()),
+            began_at: Time::start_of(head.onset()),
             outcome: match gist.installed_at {
                 _ if gist.is_outbound => Fate::Outbound,
                 _ if gist.is_alert && gist.is_answered => Fate::UnderWiderRule,
@@ -134,6 +134,14 @@ impl Brief {
             bounds(it.volume, it.volume_at_most, it.has_all()),
             dropped,
         ]
+    }
+
+    /// Takes in an earlier record of the same flood.
+    pub(super) fn prepend(&mut self, earlier: Self) {
+        self.peak.join(Bounds::at_least(earlier.peak.at_least), u64::max);
+        self.totals.prepend(&earlier.totals);
+        self.vectors = ClassSet::from_iter(self.vectors.drain(..).chain(earlier.vectors)).iter().collect();
+        (self.began_at, self.incident) = (earlier.began_at, earlier.incident);
     }
 
     /// The largest attack on the customer sorts first.

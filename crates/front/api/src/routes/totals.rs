@@ -68,6 +68,24 @@ impl Totals {
         }
     }
 
+    /// Takes in those of an alert on the same flood, which a rule has replaced. The second that they share is divided only
+    /// roughly, so the sums are lower bounds.
+    pub(super) fn prepend(&mut self, alert: &Self) {
+        let end = self.flood_from.zip(self.flood_seconds).map(|(from, seconds)| from + seconds as i64);
+        let flood_from = alert.flood_from.or(self.flood_from);
+        *self = Self {
+            peak: self.peak.into_iter().chain(alert.peak).reduce(Volume::larger),
+            volume: self.volume.into_iter().chain(alert.volume).reduce(|own, earlier| own + earlier),
+            flood_from,
+            flood_seconds: end.zip(flood_from).map(|(end, from)| end.abs_diff(from)),
+            peak_at_most: None,
+            volume_at_most: None,
+            flood_seconds_at_most: None,
+            complete: false,
+            ..*self
+        };
+    }
+
     /// Whether every router and edge had reported every second.
     pub fn has_all(&self) -> bool {
         self.complete
