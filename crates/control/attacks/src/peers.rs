@@ -174,7 +174,7 @@ impl Attacks {
             // Each controller may have missed other seconds, so the merged curve can say more than any head.
             let totals = &mut record.head.totals;
             totals.sums.raise(Sums::of(&record.curve, record.head.began_at.epoch()));
-            totals.extend(&record.curve);
+            totals.extend(&record.curve, record.head.began_at.epoch());
         }
         Ok(Merged { value: Some((record, steps)), unheard })
     }

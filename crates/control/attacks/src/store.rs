@@ -81,7 +81,7 @@ fn combine(
         let before = Sums::of(&curve, began_at.epoch());
         curve.merge(in_minute.iter().copied());
         totals.sums.replace(&before, Sums::of(&curve, began_at.epoch()));
-        totals.extend(&curve);
+        totals.extend(&curve, began_at.epoch());
         minutes.insert(minute, curve);
     }
     record.details.iter().for_each(|details| record.head.gist.set_vectors(&details.vectors));

@@ -39,11 +39,13 @@ pub struct Totals {
 /// The sums over one copy of a curve. Two copies can lack different seconds, so their sums are never joined.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Sums {
-    /// What the routers saw of the flood before it was detected, which no filter can have dropped.
+    /// What the routers saw of the flood before it was detected.
     seen_before: Volume,
     seen_after: Volume,
     dropped: Volume,
     dropped_in_flood: Volume,
+    /// The part of that from before the detection, when a filter may have stood on a proof that was never committed.
+    dropped_before: Volume,
     doubt: Doubt,
     /// The seconds for which every router and edge had reported.
     pub(crate) complete: RangeSet<Epoch>,
@@ -77,6 +79,7 @@ impl Sums {
             if second.is_flood {
                 *seen += second.seen.least;
                 sums.dropped_in_flood += second.dropped;
+                sums.dropped_before += if epoch < detected_in { second.dropped } else { Volume::ZERO };
             }
             let hidden = second.hidden.unwrap_or(second.dropped);
             if second.is_suspect() || second.is_before_flood {
@@ -99,6 +102,7 @@ impl Sums {
         self.seen_after += new.seen_after.less(old.seen_after);
         self.dropped += new.dropped.less(old.dropped);
         self.dropped_in_flood += new.dropped_in_flood.less(old.dropped_in_flood);
+        self.dropped_before += new.dropped_before.less(old.dropped_before);
         self.doubt = self.doubt.zip(new.doubt, |a, b| a + b).zip(old.doubt, Volume::less);
         self.complete.extend(new.complete);
     }
@@ -110,6 +114,7 @@ impl Sums {
         self.dropped = self.dropped.larger(other.dropped);
         let count = |sums: &Self| sums.complete.iter().map(|it| it.end - it.start).sum::<i64>();
         self.dropped_in_flood = self.dropped_in_flood.larger(other.dropped_in_flood);
+        self.dropped_before = self.dropped_before.larger(other.dropped_before);
         if count(self) < count(&other) {
             (self.doubt, self.complete) = (other.doubt, other.complete);
         } else if count(self) == count(&other) {
@@ -120,11 +125,14 @@ impl Sums {
 
 impl Totals {
     /// Takes in what a part of the curve says, once the sums hold that part.
-    pub(crate) fn extend(&mut self, curve: &Curve) {
+    pub(crate) fn extend(&mut self, curve: &Curve, began_in: Epoch) {
         self.dropped = self.dropped.larger(self.sums.dropped);
         for (&epoch, second) in &curve.0 {
-            self.peak = self.peak.larger(second.offered.least);
-            self.peak_at_most = self.peak_at_most.larger(second.offered.most.unwrap_or_default());
+            // Earlier seconds are kept only to find the flood's onset.
+            if epoch >= began_in || second.is_suspect() || second.is_before_flood {
+                self.peak = self.peak.larger(second.offered.least);
+                self.peak_at_most = self.peak_at_most.larger(second.offered.most.unwrap_or_default());
+            }
             let unseen = second.offered.most.zip(second.seen.most).map(|(all, seen)| all.less(seen));
             self.hidden = self.hidden.larger(unseen.unwrap_or_default());
             self.flood = widest([self.flood, second.is_flood.then_some((epoch, epoch))]);
@@ -165,8 +173,9 @@ impl Totals {
     /// The least that was sent in the flood's seconds, or with no flood what was dropped. Some routers export what they drop,
     /// so the two are not added under a filter.
     pub fn volume(&self) -> Volume {
-        let Sums { seen_before, seen_after, dropped_in_flood, doubt, .. } = self.sums;
-        let in_flood = seen_before + seen_after.larger(dropped_in_flood.less(doubt.fringe));
+        let Sums { seen_before, seen_after, dropped_in_flood, dropped_before, doubt, .. } = self.sums;
+        let dropped = dropped_in_flood.less(doubt.fringe);
+        let in_flood = (seen_before + seen_after.larger(dropped.less(dropped_before))).larger(dropped);
         self.flood.map_or(self.dropped, |_| in_flood).larger(self.converted_volume[0])
     }
 

@@ -191,6 +191,7 @@ fn head(old: old::Head, story: &serde_json::Value, curves: &Table<'_>) -> Head {
                 seen_after: seen_after,
                 dropped: Volume::ZERO,
                 dropped_in_flood: Volume::ZERO,
+                dropped_before: Volume::ZERO,
                 doubt: fields! { most: old.seen, fringe: Volume::ZERO, },
                 complete: complete,
             },

@@ -480,3 +480,25 @@ fn a_record_lasts_until_its_rules_end_was_committed_whichever_copy_heard_of_that
         START + 31
     );
 }
+
+#[test]
+fn an_operators_rule_has_no_peak_from_calm_seconds_before_it() {
+    let mut controller = Controller::new();
+    controller.play(START..START + 40, |age| seen(Class::Ntp, if age < 10 { 900 } else { 5 }));
+    let block = floodwall_rules::Block::new(target(), ClassSet::ALL, None, "ana");
+    controller.apply(&Command::Block(block), Time::start_of(START + 40));
+    controller.play(START + 40..START + 60, |_| seen(Class::Ntp, 5));
+    let totals = controller.search(Search::default()).remove(0).head.totals;
+    assert_eq!([totals.peak, totals.peak_at_most], [packets(5); 2]);
+}
+
+#[test]
+fn what_a_filter_dropped_ahead_of_its_rules_proof_and_was_exported_counts_once() {
+    let mut controller = Controller::new();
+    let flood = |_| Traffic { seen: vec![(Class::Ntp, 5000)], ..dropped(ClassSet::ALL, 5000) };
+    controller.play(START..START + 10, flood);
+    controller.block("r1", START + 10, ClassSet::ALL);
+    controller.play(START + 10..START + 20, flood);
+    controller.play(START + 20..START + 40, |_| Traffic::default());
+    assert_eq!(controller.get(1).head.totals.volume(), packets(100_000));
+}

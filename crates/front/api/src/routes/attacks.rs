@@ -148,16 +148,7 @@ pub(super) fn story_of(record: &floodwall_attacks::Record) -> Result<Story, Erro
         Error::Unavailable(format!("the record of {} cannot be read: {error}", record.head.id))
     })?;
     if let Some(ended_at) = record.head.ended_at {
-        // A flood that is exported late can be blocked after its target has changed hands.
-        let ended_at = ended_at.max(story.rule.detected_at);
-        if story.rule.ended_at != Some(ended_at) {
-            let last = ended_at.max(story.rule.installed_at.unwrap_or(story.rule.acknowledged_at));
-            story.timeline.retain(|step| step.at <= last);
-            if story.makeup.described.as_ref().is_some_and(|it| it.at > ended_at) {
-                story.makeup = Makeup::default();
-            }
-        }
-        (story.rule.state, story.rule.ended_at) = (Stage::Ended, Some(ended_at));
+        end(&mut story, ended_at);
         if record.head.is_abandoned {
             story.rule.ended_because.get_or_insert_with(|| "a restore removed it".into());
         }
@@ -165,6 +156,23 @@ pub(super) fn story_of(record: &floodwall_attacks::Record) -> Result<Story, Erro
     story.rule.customer.clone_from(&record.head.customer);
     story.rule.incident.clone_from(&record.head.gist.incident);
     Ok(if story.rule.id == record.head.id { story } else { inherited(story, &record.head) })
+}
+
+/// Ends a story where its record ends.
+fn end(story: &mut Story, ended_at: Time) {
+    // A flood that is exported late can be blocked after its target has changed hands.
+    let ended_at = ended_at.max(story.rule.detected_at);
+    if story.rule.ended_at != Some(ended_at) {
+        // Its rule went on, and may have ended by the time that a controller told this story.
+        story.rule.suppressed_until.take_if(|_| story.rule.ended_because.is_some());
+        story.rule.ended_because = None;
+        let last = ended_at.max(story.rule.installed_at.unwrap_or(story.rule.acknowledged_at));
+        story.timeline.retain(|step| step.at <= last);
+        if story.makeup.described.as_ref().is_some_and(|it| it.at > ended_at) {
+            story.makeup = Makeup::default();
+        }
+    }
+    (story.rule.state, story.rule.ended_at) = (Stage::Ended, Some(ended_at));
 }
 
 /// A rule's story for a later owner of its target, who is told nothing of the flood that an earlier one got.
@@ -379,6 +387,24 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn a_record_that_a_change_of_hands_ended_never_has_its_rules_later_reason() {
+        let reason = |record_ended_at: i64| {
+            let story = json!({
+                "id": "r1", "target": "198.18.0.7/32", "customer": "bolt", "mitigation": "filter", "protocols": [],
+                "signatures": [], "except": [], "state": "ended", "lifted": false, "origin": "automatic", "detected_at": 0,
+                "acknowledged_at": 0, "ended_at": 9000, "ended_because": "ana withdrew it", "suppressed_until": 99_000,
+                "timeline": [], "exporters": [], "source_ports": [], "destination_ports": [], "source_networks": [],
+                "edges": [], "drops": [], "classes": [], "would_still_drop": [],
+            });
+            let mut story: Story = serde_json::from_value(story).unwrap();
+            end(&mut story, Time(record_ended_at));
+            (story.rule.ended_because, story.rule.suppressed_until)
+        };
+        assert_eq!(reason(9000), (Some("ana withdrew it".into()), Some(Time(99_000))));
+        assert_eq!(reason(4999), (None, None));
+    }
 
     #[test]
     fn a_rule_that_is_being_withdrawn_shows_each_edges_state_with_the_drops_on_record() {

@@ -43,7 +43,8 @@ impl Totals {
         let (totals, has_all, is_alert) = (&head.totals, head.is_complete(), head.gist.is_alert);
         let known = |volume: Volume| (has_all || volume != Volume::ZERO).then_some(volume);
         // What proved an alert's flood counts for the rule that dropped it.
-        let proved = if is_alert && head.gist.is_answered { Volume::ZERO } else { totals.peak };
+        let has_proof = totals.flood.is_some() && !(is_alert && head.gist.is_answered);
+        let proved = if has_proof { totals.peak } else { Volume::ZERO };
         let volume = totals.volume().larger(proved);
         let upper_end = |least: Volume, most: Volume| {
             (has_all && !most.within(least.times(AGREED))).then(|| most.larger(least))
