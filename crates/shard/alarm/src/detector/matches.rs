@@ -442,7 +442,7 @@ impl Detector {
         self.described.entry(target).or_default().fitting = Some(fitting).filter(|_| !classes.is_empty());
     }
 
-    fn limits_of(&self, target: IpNet) -> Option<Vec<ClassLimit>> {
+    pub(super) fn limits_of(&self, target: IpNet) -> Option<Vec<ClassLimit>> {
         Some(Test::Chosen.limits(self.plan.customers.row_around(target)?, target))
     }
 

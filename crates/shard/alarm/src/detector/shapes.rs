@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use floodwall_model::{Portion, Time};
+use floodwall_model::{Portion, Time, Volume};
 use floodwall_wire::alarm::Description;
 use floodwall_wire::dual::Source;
 use ipnet::IpNet;
@@ -21,6 +21,8 @@ const LINGER_MS: i64 = 5000;
 const STALE_MS: i64 = 1500;
 /// All collectors have stopped leaving rows out once no alarm has lacked any for this long.
 const UNDIVIDED_MS: i64 = 300;
+/// The most targets whose calm traffic is renewed at a time.
+const CALM_AT_ONCE: usize = 32;
 /// The present traffic is that of so many slices.
 pub(super) const PRESENT: Slice = 3 * SECOND;
 
@@ -31,6 +33,8 @@ pub(super) struct Described {
     pub(super) described_at: Time,
     asked: (u32, Time),
     pub(super) fitting: Option<Box<Fitting>>,
+    /// Under an operator's matches, its traffic when it last had no flood. One that they stop is never proved, and so has no fitting.
+    calm: Option<Vec<Portion>>,
 }
 
 /// What a target's traffic looks like, in amounts a second.
@@ -94,6 +98,7 @@ impl Detector {
                 .take_if(|_| track.as_ref().is_none_or(|it| it.covered(Test::Chosen).is_empty()));
             track.is_some() || self.now.ms_since(described.described_at.max(described.asked.1)) < LINGER_MS
         });
+        self.note_calm();
         if self.undivided_ms() < LINGER_MS && self.has_whole_present() {
             let has_gap = |(target, it): &(&IpNet, &Described)| {
                 let row =
@@ -103,6 +108,45 @@ impl Detector {
             let left = self.described.iter().filter(has_gap).map(|(target, _)| *target);
             BTreeSet::from_iter(left).into_iter().for_each(|target| self.ask_for_description(target));
         }
+    }
+
+    /// Renews the calm traffic of some of the targets that have operators' matches. They take turns.
+    fn note_calm(&mut self) {
+        let ordered = self.tree.fine.iter().filter(|(_, it)| it.0.manual().next().is_some());
+        let (ordered, present) = (Vec::from_iter(ordered.map(|(target, _)| *target)), self.slice(self.now));
+        let turn = (self.now.0 / super::AGE_MS) as usize % ordered.len().div_ceil(CALM_AT_ONCE).max(1);
+        for target in ordered.into_iter().skip(turn * CALM_AT_ONCE).take(CALM_AT_ONCE) {
+            let Some(described) = self.described.get(&target).filter(|_| !self.awaits_description(target))
+            else {
+                continue;
+            };
+            let view = described.summary.view(present, |it| !self.is_copy(it));
+            if self.has_whole_present()
+                && !self.is_flood(target, view.arriving(PRESENT).map(|(_, rate)| rate))
+                && let Some(past) = self.calm_past(target, &view, present)
+            {
+                self.described.entry(target).and_modify(|it| it.calm = Some(past));
+            }
+        }
+    }
+
+    /// The traffic before the present, unless that was a flood.
+    fn calm_past(&self, target: IpNet, view: &View<'_>, present: Slice) -> Option<Vec<Portion>> {
+        let limits = self.limits_of(target).unwrap_or_default();
+        let past = view.before_flood(present - PRESENT / 3, &limits, &self.collectors);
+        past.filter(|it| !self.is_flood(target, it.iter().copied()))
+    }
+
+    /// Whether some amounts a second are over one of a target's limits.
+    fn is_flood(&self, target: IpNet, rates: impl Iterator<Item = Portion>) -> bool {
+        let limits = self.limits_of(target).unwrap_or_default();
+        let mut sums = vec![Volume::ZERO; limits.len()];
+        for Portion { class, amounts: [packets, bytes], .. } in rates {
+            for (sum, _) in sums.iter_mut().zip(&limits).filter(|(_, it)| it.classes.contains(class)) {
+                *sum += Volume { packets: packets as u64, bytes: bytes as u64 };
+            }
+        }
+        limits.iter().zip(sums).any(|(it, sum)| it.limit.load(sum) >= 1.0)
     }
 
     /// The specimens of a target's own traffic that no operator's match surely hits. Until the collectors have described a
@@ -134,7 +178,7 @@ impl Detector {
         if now.ms_since(described.described_at.max(described.asked.1)) >= STALE_MS {
             self.ask_for_description(target);
         }
-        let Described { summary, described_at, asked, fitting } = &self.described[&target];
+        let Described { summary, described_at, asked, fitting, calm } = &self.described[&target];
         if now.ms_since(*described_at) >= 2 * STALE_MS || !self.collectors.have_answered(asked.0, now) {
             return None;
         }
@@ -142,7 +186,10 @@ impl Detector {
         let view = summary.view(present, |it| !self.is_copy(it));
         let usual = match fitting {
             Some(fitting) => fitting.usual().map(<[_]>::to_vec),
-            None => view.before(present - PRESENT / 3, &self.collectors),
+            None if calm.is_some() && self.is_flood(target, view.arriving(PRESENT).map(|it| it.1)) => {
+                calm.clone()
+            }
+            None => self.calm_past(target, &view, present),
         };
         Some(Shapes {
             now: view.arriving(PRESENT).map(|(it, rate)| (rate, it.collector, it.source)).collect(),
