@@ -318,6 +318,9 @@ fn the_manuals_nginx_signs_users_in_by_their_groups() {
     );
     assert_eq!(curl("ana:a", "api/v1/rules", &block).0, 200);
     assert_eq!(get(&cluster, "audit?action=block")["entries"][0]["by"], "ana via sso");
+    // nginx by itself answers 413 to over 1 MiB, before it asks for a password.
+    let large = ["-H", "Content-Length: 100000000", "-d", ""];
+    assert_eq!(curl("ana:wrong", "api/v1/sync", &large).0, 401);
 
     cluster.token = token;
     assert_eq!(ask(&cluster, "GET", "rules", &Value::Null).0, 403, "it is good for nothing without a user");

@@ -24,6 +24,11 @@ command = ["/bin/sh", "-c", "cat >> events.txt"]
 
 /// A MaxMind database that knows only 0.0.0.0/1.
 fn database() -> Vec<u8> {
+    database_with(vec![0xc4, 0, 0, 0xfb, 0xf4])
+}
+
+/// The same, with the AS number in this encoding.
+fn database_with(number: Vec<u8>) -> Vec<u8> {
     let text = |text: &str| match text.len() as u8 {
         length @ ..29 => [&[0x40 | length], text.as_bytes()].concat(),
         length => [&[0x40 | 29, length - 29], text.as_bytes()].concat(),
@@ -34,7 +39,7 @@ fn database() -> Vec<u8> {
     };
     let (short, long) = (|it: u8| vec![0xa1, it], |it: u32| [&[0xc4][..], &it.to_be_bytes()].concat());
     let entry = map(&[
-        ("autonomous_system_number", long(64500)),
+        ("autonomous_system_number", number),
         ("autonomous_system_organization", text("Example & Sons")),
         ("country", map(&[("iso_code", text("NL"))])),
     ]);
@@ -167,4 +172,24 @@ fn assert_true_to_the_flood(it: &Value) {
     for (place, (share, truth)) in truths.into_iter().enumerate() {
         assert!(share.as_f64().is_some_and(|share| (share - truth).abs() <= bound), "figure {place} of {it}");
     }
+}
+
+#[test]
+fn an_as_number_that_is_stored_in_64_bits_is_named() {
+    let customers = "customer,prefix,host_pps\nacme,198.18.0.0/16,20k\n".into();
+    let mut cluster = Cluster::init(env!("CARGO_BIN_EXE_floodwall"), Spec { customers, ..Spec::default() });
+    let settings = cluster.dir().join("floodwall.toml");
+    fs::write(&settings, fs::read_to_string(&settings).unwrap() + "[geoip]\nfiles = ['own.mmdb']\n").unwrap();
+    fs::write(cluster.dir().join("own.mmdb"), database_with(vec![2, 2, 0xfb, 0xf4])).unwrap();
+    cluster.start_all();
+    let (router, mut sent) = (UdpSocket::bind("127.0.0.2:0").unwrap(), 0);
+    let story = eventually("the description", || {
+        let datagram = syns(&mut sent, (0x6440_0000, 7), (30, 1000), 0xc612_0007);
+        router.send_to(&datagram, cluster.node("collector-0").flows.as_ref().unwrap()).unwrap();
+        let get =
+            |path: &str| cluster.request("GET", "controller-0", &format!("/api/v1/{path}"), &Value::Null).1;
+        Some(get(&format!("rules/{}", get("rules")["rules"][0]["id"].as_str()?)))
+            .filter(|it| !it["described"].is_null())
+    });
+    assert_eq!(story["source_asns"][0]["key"], "AS64500");
 }

@@ -260,3 +260,24 @@ fn a_blackhole_is_told_even_after_a_flood_that_was_not_blocked() {
         rig.expect(&[]);
     }
 }
+
+#[test]
+fn a_flood_that_is_not_blocked_is_told_even_after_a_blackhole() {
+    for mut rig in pager_and_chat() {
+        rig.apply(Command::Abilities(Abilities::ALL));
+        rig.flood(HOST, &[]);
+        let measures = vec![Measure::Step { step: Mitigation::Blackhole, is_forced: true }];
+        rig.apply(Command::Block(Block {
+            measures,
+            ..Block::new(HOST.parse().unwrap(), ClassSet::NONE, None, "admin")
+        }));
+        rig.expect(&[("trigger", FIRST)]);
+        rig.alert("198.18.1.1/32");
+        let [Call::Switch(Switch { rule: Some(told), .. })] = &rig.step(true)[..] else {
+            panic!("no update")
+        };
+        assert!(told.is_alert());
+        rig.fail_over();
+        rig.expect(&[]);
+    }
+}
