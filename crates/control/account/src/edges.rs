@@ -26,6 +26,8 @@ struct Edge {
     /// The recent seconds in which some controller was in touch with it, and the last one before those.
     met: RangeSet<Epoch>,
     asked_in: Epoch,
+    /// It has said that its drops are only in the export.
+    lacks_counters: bool,
     /// As in its newest report that had forgotten none, and that report's second.
     pollers: ((Headcount, Epoch), Epoch),
 }
@@ -200,6 +202,7 @@ impl Edges {
         }
         edge.taken.insert(drops.epoch..drops.epoch + 1);
         edge.met.insert(drops.epoch..drops.epoch + 1);
+        edge.lacks_counters = drops.counting == Counting::OnlyExported;
         let knows_pollers = edge.follow_pollers(drops);
         let is_exported = matches!(drops.counting, Counting::Exported | Counting::OnlyExported);
         if drops.is_whole && (knows_pollers || is_exported) {
@@ -209,6 +212,10 @@ impl Edges {
             roll.is_unmeasured |= !knows_pollers;
         }
         Some(number)
+    }
+
+    pub(crate) fn lacks_counters(&self, edge: usize) -> bool {
+        self.by_name[edge].lacks_counters
     }
 
     pub(crate) fn poll_wanted(&mut self, name: &NodeName, now: Epoch) -> Option<RangeSet<Epoch>> {

@@ -257,7 +257,8 @@ impl Account {
     pub fn at_edge(&self, target: IpNet, rule: &str, edge: &NodeName) -> Option<AtEdge> {
         let (book, edge) = (self.books.get(&target)?, self.edges.number(edge)?);
         let counted = book.totals(rule_mark(rule), edge).next().filter(|(found, _)| *found == edge);
-        counted.map(|(_, at_edge)| at_edge).or((!book.dropping.contains(edge)).then(AtEdge::default))
+        let may_drop = book.dropping.contains(edge) || self.edges.lacks_counters(edge);
+        counted.map(|(_, at_edge)| at_edge).or((!may_drop).then(AtEdge::default))
     }
 
     /// The same for all edges together.

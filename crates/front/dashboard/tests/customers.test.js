@@ -69,3 +69,15 @@ test("behind a proxy that names the user, the page asks for no token and can mak
   await agree(page, "Add");
   await see(page, "by ana via sso");
 });
+
+test("a user whom the proxy's groups refuse is told why", async () => {
+  const token = (
+    await cluster.output("token", "add", "gate", "--role", "admin", "--group", "noc=admin")
+  ).trim();
+  const added = {
+    authorization: `Bearer ${token}`,
+    "x-forwarded-user": "eve",
+    "x-forwarded-groups": "sales",
+  };
+  await see(await open("#/", (page) => page.setExtraHTTPHeaders(added)), /group/, "#sign-in");
+});

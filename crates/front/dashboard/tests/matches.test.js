@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { SERVER, agree, press, see, withBrowser } from "./browser.js";
+import { SERVER, agree, follow, press, see, withBrowser } from "./browser.js";
 import { Cluster, eventually } from "./cluster.js";
 
 const CUSTOMERS = `customer,prefix,host_pps,filter
@@ -218,4 +218,38 @@ test("a block whose answer is lost is not made again by a second click", async (
   await agree(page, "Block");
   const { rules } = await cluster.get(SERVER, "rules?within=198.18.6.2");
   assert.ok(rules.every((/** @type {Rule} */ rule) => rule.state === "withdrawing"));
+});
+
+test("each order shows its own reason, and a replacement says what it ends, in its review and in the log", async () => {
+  await cluster.output("rules", "add", "198.18.9.7", "--match", "icmp", "--for", "1h", "--comment", "pings");
+  await cluster.output(
+    "rules",
+    "add",
+    "198.18.9.7",
+    "--match",
+    "esp",
+    "--for",
+    "10m",
+    "--comment",
+    "tunnels",
+  );
+  const page = await signedIn("attacks?q=198.18.9.7");
+  await follow(page, "198.18.9.7");
+  await see(page, /icmp by .*, until .*: pings$/, "dl");
+  await see(page, /esp by .*, until .*: tunnels$/, "dl");
+  await press(page, "Withdraw…");
+  await see(page, /pings; .*tunnels/, "dialog");
+  await agree(page, "Cancel");
+
+  await press(page, "Add to it…");
+  await page.getByLabel("Or only these matches").fill("gre");
+  await press(page, "Review…");
+  await agree(page, "Back to the form");
+  assert.equal(await page.getByLabel("Or only these matches").inputValue(), "gre");
+  await press(page, "Review…");
+  await page.getByLabel("Replace it").check();
+  assert.doesNotMatch(await page.locator("dialog[open]").last().innerText(), /stays blocked/);
+  await agree(page, "Block");
+  await atEdge("198.18.9.7", [{ protocol: "gre" }]);
+  await see(await signedIn("settings?tab=audit"), /gre, replacing .*removed icmp by .*removed esp by/);
 });

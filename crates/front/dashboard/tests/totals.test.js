@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { SERVER, see, withBrowser } from "./browser.js";
+import { SERVER, press, see, withBrowser } from "./browser.js";
 import { Cluster, eventually } from "./cluster.js";
 
 const CUSTOMERS = `customer,prefix,host_pps
@@ -58,4 +58,18 @@ test("a flood that a customer sends to no row raises both alerts, and names its 
   await cluster.prints(/TOP SOURCE +PEAK\n198.18.2.66 /, "rules", "show", sent.id);
   await see(await signedIn(`attack?id=${sent.id}`), "Top sources");
   await see(await signedIn(`attack?id=${unlisted.id}`), "the unlisted limit of 200 kpps");
+});
+
+test("the limits of a customer and of an address include its total", async () => {
+  for (const view of ["?customer=acme", "?within=198.18.0.7"])
+    await see(await signedIn(view), "Customer's total", "dl");
+});
+
+test("a report is of the period that has just been typed, and of the customer whom Past was filtered by", async () => {
+  const page = await signedIn("attacks?show=past&q=Acme");
+  await page.locator("a[href*='customer=acme']", { hasText: "Summary" }).click();
+  await see(page, "Largest attacks");
+  await page.getByLabel("From").fill("2020-01-15T12:00");
+  const [file] = await Promise.all([page.waitForEvent("download"), press(page, "Report")]);
+  assert.match(file.suggestedFilename(), /^attacks-acme-2020-01-1[456]-2.*html$/);
 });

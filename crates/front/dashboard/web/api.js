@@ -68,16 +68,22 @@ export async function call(method, path, query = {}, body) {
   return (await send(path, query, { method, signal, body: body && JSON.stringify(body) })).json();
 }
 
-/** @param {string | null} candidate a token, or null for a proxy's sign-in */
-export async function isAccepted(candidate) {
+/**
+ * @param {string | null} candidate a token, or null for a proxy's sign-in
+ * @param {(why: string) => void} [onForbidden] is told why a user who is known may not come in
+ */
+export async function isAccepted(candidate, onForbidden) {
   const request = {
     headers: credentials(candidate),
     signal: AbortSignal.timeout(PATIENCE_MS),
   };
-  return fetch("api/v1/whoami", request).then(
-    ({ ok }) => ok,
-    () => false,
-  );
+  try {
+    const response = await fetch("api/v1/whoami", request);
+    if (response.status === 403) onForbidden?.((await response.json()).error);
+    return response.ok;
+  } catch {
+    return false;
+  }
 }
 
 /** @param {unknown} error */

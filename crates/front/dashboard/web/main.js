@@ -47,7 +47,7 @@ async function follow() {
     ? "The controller did not accept this link's token, so you are signed in as before."
     : "";
   open();
-  if (!view && (await isAccepted(null))) {
+  if (!view && (await isAccepted(null, (why) => (byId("refusal").textContent = why)))) {
     isProxied = true;
     open();
   }

@@ -189,6 +189,7 @@ fn drops_that_are_only_exported_are_not_taken_for_none() {
         let mut controller = Controller { counting: [counting; 2], ..Controller::under_attack() };
         controller.play(START..START + 10, |_| seen(Class::Udp, 2000));
         assert_eq!(present(&controller, START + 11).dropping == Bounds::UNKNOWN, lacks_drops);
+        assert_eq!(controller.account.at_edge(target(), "r1", &"edge-0".into()).is_none(), lacks_drops);
         controller.end(START + 10);
         let totals = controller.get(1).head.totals;
         assert_eq!(

@@ -88,11 +88,12 @@ impl Sheet {
     pub fn of_incident(
         WholeIncident { incident, summary, attacks: listed, unheard, .. }: &WholeIncident,
     ) -> Self {
+        let with_last = |at| format!("{}, with its last rule or alert", moment(at));
         let ended = match incident.ended_at {
             Some(at) if incident.open => {
-                format!("{}, unless another attack follows within five minutes", moment(at))
+                format!("{}, unless another attack follows within five minutes", with_last(at))
             }
-            at => at.map_or("not yet".into(), moment),
+            at => at.map_or("not yet".into(), with_last),
         };
         let is_cut = summary.sum.attacks > listed.len() as u64;
         let sheet = Self {

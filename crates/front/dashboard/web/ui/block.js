@@ -33,7 +33,10 @@ function choiceField(label, name, options) {
   return h("label", null, label, h("select", { name }, each));
 }
 
-/** Asks what to block, and then shows whose it is before anything is done. @param {string} network */
+/**
+ * Asks what to block, and then shows whose it is before anything is done.
+ * @param {string} network
+ */
 export function askToBlock(network) {
   const box = (/** @type {string} */ value) =>
     h("label", null, h("input", { type: "checkbox", name: "protocol", value, checked: true }), value);
@@ -47,7 +50,7 @@ export function askToBlock(network) {
       "label",
       null,
       "Mbit/s that each edge lets through",
-      h("input", { name: "rate", type: "number", step: "any" }),
+      h("input", { name: "rate", type: "number", step: "any", max: 1e9 }),
     ),
   ];
   const showWhatApplies = () => {
@@ -63,7 +66,8 @@ export function askToBlock(network) {
     h("label", null, "Address or network", address),
     [protocols, matches, action, rate, choiceField("Lasts", "seconds", SPANS), reasonField()],
   ];
-  confirm("Block by hand", "Review…", content, (form) => review(request(form)), true);
+  const ask = () => confirm("Block by hand", "Review…", content, (form) => review(request(form), ask), true);
+  ask();
 }
 
 /** @param {string} action */
@@ -92,8 +96,8 @@ function request(form) {
   };
 }
 
-/** @param {NewRule} rule */
-async function review(rule) {
+/** @param {NewRule} rule @param {() => void} askAgain opens the form as it was left */
+async function review(rule, askAgain) {
   // As a replacement it is not refused for what the target has already, which the dialog offers to replace.
   /** @type {Review} */
   const reviewed = await call("POST", "rules/review", {}, { ...rule, replace: true });
@@ -103,6 +107,16 @@ async function review(rule) {
     ...(except.length > MOST_SPARED ? [`${except.length - MOST_SPARED} more`] : []),
   ];
   const replace = h("input", { type: "checkbox", name: "replace" });
+  const fate = h("p.warn", null, "That traffic stays blocked as well.");
+  replace.onchange = () =>
+    (fate.textContent = replace.matches(":checked")
+      ? "Its orders end, so what only they stopped gets through."
+      : "That traffic stays blocked as well.");
+  const back = h("button", { type: "button" }, "Back to the form");
+  back.onclick = () => {
+    back.closest("dialog")?.close();
+    askAgain();
+  };
   const warnings = [
     h(
       mitigation === "blackhole" ? "p.bad" : "p",
@@ -121,10 +135,11 @@ async function review(rule) {
     existing && h("p.warn", null, `It takes over the rule that matches ${matched(existing)} there now.`),
     existing?.origin === "operator"
       ? [
-          h("p.warn", null, "That traffic stays blocked as well."),
+          fate,
           h("label", null, h("span", null, replace, " Replace it even if that lets some traffic through")),
         ]
       : existing && h("p.warn", null, "That traffic stays blocked as well, until its flood is over."),
+    h("p", null, back),
   ];
   confirm(`Block ${rule.target}?`, "Block", warnings, async (form) => {
     const asSeen = { ...rule, revision, replace: form.has("replace") };

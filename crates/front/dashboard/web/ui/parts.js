@@ -159,9 +159,16 @@ export function timeBox(name, label, epoch) {
   // A change is reported at each key of a year that is being typed, so the box applies when it is left.
   const apply = () =>
     (location.hash = changed({ [name]: new Date(box.value).getTime() / 1000 || null, before: null }));
-  box.onchange = () => {
-    box.onblur = apply;
-    box.onkeydown = (event) => event.key === "Enter" && box.blur();
+  const hint = h("span.bad");
+  let hasChanged = false;
+  box.onchange = () => (hasChanged = true);
+  box.onkeydown = (event) => void (event.key === "Enter" && box.blur());
+  box.onblur = ({ relatedTarget: next }) => {
+    hint.textContent = box.validity.badInput ? " needs a date and a time" : "";
+    if (!hasChanged || box.validity.badInput) return;
+    apply();
+    // The view is about to be drawn anew, which would lose a click that has begun.
+    if (next instanceof HTMLButtonElement && next.matches(":active")) next.click();
   };
-  return h("label.muted", null, `${label} `, box);
+  return h("label.muted", null, `${label} `, box, hint);
 }

@@ -145,7 +145,9 @@ export function outlook(rule) {
   const words = (/** @type {string | null} */ text) => h("span.muted.outlook", { title: text }, text);
   const isSuppressed = suppressed_until && suppressed_until > clock.now();
   const suppression = isSuppressed ? [`not blocked until ${untilThen(suppressed_until)}`] : [];
-  if (!live) return words([ended_because, ...suppression, ...still_dropped].join("; "));
+  const was = origin === "alert" && reason ? [`it was an alert, as ${reason}`] : [];
+  if (!live)
+    return words([ended_because, ...was, ...suppression, ...still_dropped].filter(Boolean).join("; "));
   if (origin === "alert") return words([...suppression, reason].join("; "));
   const which = rule.orders?.some((order) => order.expires_at !== expires_at) ? "its longest order " : "";
   if (origin === "operator")

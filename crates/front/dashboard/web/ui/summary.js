@@ -37,10 +37,14 @@ function toBlock(least, most) {
   return most === null ? bounded(delay(least), true) : `${delay(least)} to ${delay(most)}`;
 }
 
-/** Returns what draws a button that saves a report. @param {string} path @param {Query} query @param {string} download the file's name */
-export function reportButton(path, query, download) {
+/**
+ * Returns what draws a button that saves a report.
+ * @param {string} path @param {() => [Query, string]} describeFile gives its query and its file's name
+ */
+export function reportButton(path, describeFile) {
   let failure = "";
   async function onclick() {
+    const [query, download] = describeFile();
     try {
       const href = URL.createObjectURL(await (await send(path, query, {})).blob());
       h("a", { href, download }).click();

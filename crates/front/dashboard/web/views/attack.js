@@ -57,7 +57,7 @@ export function attackView({ id = "?", ...query }) {
   const body = h(".thirds", null, story.element, evidence.element, edges.element);
   /** @type {Answer<AttackRecord>} */
   const recorded = new Answer(() => call("GET", path, zoomed), 1000);
-  const report = reportButton(`${path}/report`, {}, `attack-${id}.html`);
+  const report = reportButton(`${path}/report`, () => [{}, `attack-${id}.html`]);
 
   function draw() {
     const record = recorded.value;

@@ -97,8 +97,14 @@ export function attacksView({ customer, within, q = "", ...query }) {
         ? [h("a", { href: changed({ customer: null, within: null }) }, "Attacks"), h("h1", null, scope)]
         : h("h1", null, "Attacks"),
     );
+    const isTyped = (/** @type {Rule} */ it) => it.customer.toLowerCase() === search.q.trim().toLowerCase();
+    const typed = show === "past" ? past.value?.attacks.find(isTyped)?.customer : undefined;
     actions.draw(
-      h("a.button", { href: link("report", period) }, "Summary"),
+      h(
+        "a.button",
+        { href: link("report", { ...period, customer: customer ?? (typed || undefined) }) },
+        "Summary",
+      ),
       live.operator &&
         tally?.paused === false &&
         h("button", { type: "button", onclick: () => askToPause(true) }, "Pause blocking…"),

@@ -65,11 +65,12 @@ function headline({ nodes, exporters, leader, plan, unheard }) {
   const ready = (role, label, note) => {
     const all = nodes.filter((node) => node.role === role);
     const count = all.filter((node) => node.ready).length;
+    const drained = all.filter((node) => !node.ready && node.drained_until).length;
     return figure(
       label,
       `${count} / ${all.length}`,
       note,
-      count === all.length ? "plain" : count > all.length / 2 ? "warn" : "bad",
+      count === all.length ? "plain" : count + drained > all.length / 2 ? "warn" : "bad",
     );
   };
   const active = exporters.filter((exporter) => exporter.state === "live" && !isUncounted(exporter));
@@ -86,6 +87,7 @@ function headline({ nodes, exporters, leader, plan, unheard }) {
     down.length > 0 && `${down.length} down, with filters unknown`,
     simulated > 0 && `${simulated} simulated`,
   ];
+  const addresses = new Set(exporters.map((exporter) => exporter.address)).size;
   const isSomeUnheard = unheard.length > 0;
   return [
     ready("controller", "Controllers", leader ? `${leader} leads` : "no leader"),
@@ -95,7 +97,7 @@ function headline({ nodes, exporters, leader, plan, unheard }) {
     figure(
       "Exporters live",
       `${active.length} / ${isSomeUnheard ? "?" : exporters.length}`,
-      `${warned} with warnings`,
+      [`${warned} with warnings`, addresses < exporters.length && `, from ${addresses} addresses`],
       active.length === exporters.length && !isSomeUnheard ? "plain" : "warn",
     ),
   ];

@@ -37,7 +37,7 @@ export function incidentView({ id = "?" }) {
     const incident = await call("GET", path);
     return [incident, await call("GET", `attacks/${incident.largest}`, { points: 1 })];
   }, OPEN_LIFE_MS);
-  const report = reportButton(`${path}/report`, {}, `incident-${id}.html`);
+  const report = reportButton(`${path}/report`, () => [{}, `incident-${id}.html`]);
 
   function draw() {
     const [incident, largest] = answer.value ?? [];

@@ -3,7 +3,8 @@
 import { Answer, call } from "../api.js";
 import { h } from "../dom.js";
 import { day, whole } from "../format.js";
-import { changed, epochOf, link } from "../route.js";
+import { live } from "../live.js";
+import { changed, current, epochOf, link } from "../route.js";
 import { empty, figure, mainPanel, slot, table, timeBox } from "../ui/parts.js";
 import {
   SUM_COLUMNS,
@@ -17,9 +18,14 @@ import {
 
 const LIFE_MS = 30_000;
 
+/** @param {number} epoch */
+const date = (epoch) => new Date(1000 * epoch).toISOString().slice(0, 10);
+/** @param {Record<string, string | undefined>} query */
+const periodOf = ({ customer, from, to }) => ({ customer, from: epochOf(from), to: epochOf(to) });
+
 /** @param {Record<string, string | undefined>} query @returns {View} */
-export function reportView({ customer, from, to }) {
-  const period = { customer, from: epochOf(from), to: epochOf(to) };
+export function reportView(query) {
+  const [period, { customer }] = [periodOf(query), query];
   const [actions, figures, left, right] = [
     slot(".actions"),
     slot(".figures"),
@@ -28,7 +34,16 @@ export function reportView({ customer, from, to }) {
   ];
   /** @type {Answer<PeriodSummary>} */
   const answer = new Answer(() => call("GET", "summary", period), LIFE_MS);
-  const report = reportButton("summary/report", period, "attacks.html");
+  const report = reportButton("summary/report", () => {
+    const asked = periodOf(current().query);
+    const parts = [
+      "attacks",
+      asked.customer,
+      asked.from && date(asked.from),
+      date((asked.to ?? live.now() / 1000) - 1),
+    ];
+    return [asked, `${parts.filter(Boolean).join("-")}.html`];
+  });
 
   function draw() {
     const found = answer.value;
@@ -61,11 +76,10 @@ export function reportView({ customer, from, to }) {
       customers.length > 0 &&
         mainPanel("Most attacked", null, table(customers, [["Customer", own, "fill"], ...SUM_COLUMNS])),
     );
-    const date = (/** @type {{ epoch: number }} */ { epoch }) =>
-      new Date(1000 * epoch).toISOString().slice(0, 10);
     right.draw(
       digestPanel(summary),
-      days.length > 0 && mainPanel("By day", "in UTC", table(days, [["Day", date], ...SUM_COLUMNS])),
+      days.length > 0 &&
+        mainPanel("By day", "in UTC", table(days, [["Day", (sum) => date(sum.epoch)], ...SUM_COLUMNS])),
     );
   }
 

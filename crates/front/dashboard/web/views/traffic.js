@@ -38,6 +38,7 @@ const NOUNS = {
   protocol: "Protocol",
 };
 const TONES = /** @type {const} */ ({ complete: "good", open: "plain", partial: "warn" });
+const TOTAL = "Customer's total";
 const SHOWN_RULES = 30;
 const MOST_NAMED = 3;
 
@@ -418,7 +419,15 @@ function ownerPanel(scope, explanation) {
       null,
       empty(found ? "The customer file has no such name or address." : scope.rows.error),
     );
+  /** Those that have no default. @param {Prefix} row @returns {[string, string][]} */
+  const furtherLimits = (row) =>
+    [...new Set(Object.keys(row.limits).map((name) => name.slice(0, -"_pps".length)))]
+      .filter((name) => !["host", "subnet", "prefix"].includes(name) && limitOf(row, name) !== "none")
+      .map((name) => [name === "customer" ? TOTAL : `Each address, ${name}`, limitOf(row, name)]);
   if (!owner) {
+    const total = furtherLimits(found.rows[0]).filter(
+      ([name]) => name === TOTAL && found.rows.every((row) => row.customer === found.rows[0].customer),
+    );
     const content = table(found.rows, [
       ["Prefix", (row) => h("a", { href: move({ within: target(row.prefix) }) }, row.prefix), "fill"],
       ["Address limit", (row) => limitOf(row, "host"), "num"],
@@ -427,6 +436,7 @@ function ownerPanel(scope, explanation) {
     return panel(
       "Limits",
       `${whole(found.matching)} in the customer file`,
+      total.length > 0 && facts(total),
       content,
       cutShort(found.rows.length, found.matching, "Search for any other."),
     );
@@ -438,6 +448,7 @@ function ownerPanel(scope, explanation) {
     ["Each address", limitOf(owner, "host")],
     ["Each subnet", limitOf(owner, "subnet")],
     ["Whole prefix", limitOf(owner, "prefix")],
+    ...furtherLimits(owner),
     ["Over a limit", response(owner)],
     ["Divert", owner.divert && from(owner.divert_above)],
     ["Blackhole", owner.blackhole && from(owner.blackhole_above)],

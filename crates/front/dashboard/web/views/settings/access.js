@@ -31,7 +31,7 @@ export const tokensTab = () => {
         "label",
         null,
         "Expires after so many days",
-        h("input", { name: "days", type: "number", min: 1, placeholder: "never" }),
+        h("input", { name: "days", type: "number", min: 1, max: 36_500, placeholder: "never" }),
       ),
       h(
         "label",
