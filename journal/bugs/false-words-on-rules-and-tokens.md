@@ -6,6 +6,6 @@
 
 **Cause.** Each text was made from only a part of the facts. The page took a withheld reason for an absent one.
 
-**Fix.** The page gives a customer no reason. The log says that a block replaced the earlier orders, which its earlier entries list, and is searched by user and by a signature's port. A rule names everyone who has an order in it. Dates in the settings have their year unless it is this one.
+**Fix.** The page gives a customer no reason. The log names each order that a replacement removed, and is searched by user and by a signature's port. Each order keeps its own reason, and a rule gives them all. Dates in the settings have their year unless it is this one.
 
-**Test.** `customers.test.js`, `a_rule_names_everyone_with_an_order` and `an_entry_is_found_by_a_proxys_user`.
+**Test.** `customers.test.js`, `matches.test.js`, `each_order_keeps_its_own_reason`, `a_rule_names_everyone_with_an_order` and `an_entry_is_found_by_a_proxys_user`.

@@ -4,7 +4,7 @@ Input: an operator blocks memcached on a host, with no end. Ten seconds later a 
 gets 600 kpps of NTP for 8 s, which is detected and blocked. `/summary` is read for that period and for the one before.
 With --control the standing rule is on another host.
 
-Right: the period in which the flood came has one attack, and the earlier period, which had no flood, has none.
+Right: the period in which the flood came has one attack, which is dated in it, and the earlier period, which had no flood, has none.
 """
 
 from answers_rig import *
@@ -27,12 +27,13 @@ def main():
         time.sleep(12)
         periods = ((start, border), (border, int(time.time())))
         before, during = (must(cluster, f"/summary?customer=acme&from={first}&to={end}")["summary"] for first, end in periods)
+        dates = [it["began_at"] // 1000 - border for it in must(cluster, f"/summary?from={border}")["largest"]]
         fw(cluster, "report", "--customer", "acme", "--from", border)
         fw(cluster, "attacks", "--from", border)
         incidents = len(must(cluster, "/incidents")["incidents"])
-    return (before["attacks"], during["attacks"]) == (0, 1), (
+    return (before["attacks"], during["attacks"]) == (0, 1) and dates[0] >= 0, (
         f"the flood's own period has {during['attacks']} attacks; the quiet period before it has {before['attacks']}, "
-        f"with a peak of {before['peak']['at_least']['packets']} pps; incidents: {incidents}")
+        f"with a peak of {before['peak']['at_least']['packets']} pps; incidents: {incidents}; it is dated {dates} s into its period")
 
 
 judged(main)
