@@ -30,6 +30,7 @@ pub struct Head {
     pub began_at: Time,
     pub ended_at: Option<Time>,
     /// As in [`Attack`].
+    #[serde(default)]
     pub(crate) postponed_ms: i64,
     /// Earlier seconds are another owner's or another attack's.
     pub(crate) counts_from: Epoch,

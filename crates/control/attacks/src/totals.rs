@@ -45,6 +45,7 @@ pub(crate) struct Sums {
     dropped: Volume,
     dropped_in_flood: Volume,
     /// The part of that from before the detection, when a filter may have stood on a proof that was never committed.
+    #[serde(default)]
     dropped_before: Volume,
     doubt: Doubt,
     /// The seconds for which every router and edge had reported.

@@ -2,6 +2,8 @@
 //!
 //! A value that cannot be read is left as it is. The controller then finds it damaged, and copies it from another.
 
+mod head_060;
+
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
@@ -41,6 +43,14 @@ pub(crate) fn convert(transaction: &WriteTransaction) -> Result {
         let seconds =
             unpack::<old::Minute>(key, bytes)?.into_iter().map(|(epoch, old)| (epoch, second(&old)));
         Some(pack(key, &Curve(seconds.collect())))
+    })
+}
+
+/// The step from 0.6.0, whose heads lack some fields.
+pub(crate) fn convert_heads(transaction: &WriteTransaction) -> Result {
+    rewrite(&mut tables::open(transaction, "heads")?, |key, bytes| {
+        let old: head_060::Head = unseal(key, bytes).ok()?;
+        Some(seal(key, &crate::unchanged::same::<Head>(&old)))
     })
 }
 

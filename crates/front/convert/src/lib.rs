@@ -46,8 +46,8 @@ fn step_for(name: &str, stamp: u32) -> Option<Step> {
         ("rules", 1) => |it| to_v060::enforcer::convert(it).and_then(|()| enforcer::convert(it)),
         ("rules", 2) => enforcer::convert,
         ("attacks", 1) => attacks::convert,
-        // It has gained a table of its retention, which is made when that is first noted.
-        ("attacks", 2) => |_| Ok(()),
+        // It has also gained a table of its retention, which is made when that is first noted.
+        ("attacks", 2) => attacks::convert_heads,
         ("collector", 1) => collector::convert,
         ("collector", 2) => collector::convert_roster,
         // A saved minute never changes, and a month of them would take long to write again.
