@@ -145,6 +145,9 @@ impl Open {
             if !read.is_flood && has_a_part() && neighbours.are_flooded(attack.target, epoch, sources) {
                 (read.is_flood, read.is_reached) = (true, true);
             }
+            // A total is read only once it has a rule or an alert, and may have been over its limit before.
+            read.may_be_flood |=
+                self.rule.is_for_total() && epoch <= self.rule.acknowledged_at.epoch() && has_a_part();
             if attack.is_alert {
                 (read.dropping, read.dropped) = (Bounds::exactly(Volume::ZERO), Volume::ZERO);
                 read.hidden = Some(Volume::ZERO);
