@@ -237,6 +237,13 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 [The account](../account.md) and [attacks' heads](../attack-heads.md) have the design.
 
 - [A rule's record took a trusted transfer for the start of its flood](a-record-began-with-trusted-traffic.md)
+- [An operator's rule had a peak from before it](peak-from-before-an-order.md)
+- [A volume counted the drops from before its rule's proof twice](drops-ahead-of-a-proof-counted-twice.md)
+- [A record gave the reason for which its rule ended later](record-gave-its-rules-later-reason.md)
+- [A complete point of a curve was above the export](curve-point-above-the-export.md)
+- [Under an alert on a total, a record had one second of its flood](alert-on-a-total-recorded-one-second.md)
+- [A review took a flood under an order for the usual traffic](review-took-an-ordered-flood-for-usual.md)
+- [A flood that was blocked by hand was two attacks](flood-blocked-by-hand-was-two-attacks.md)
 - [An alert's record counted a nested customer's traffic](alert-counted-a-nested-customer.md)
 - [An alert's record missed export that revised complete windows](alert-record-missed-revisions.md)
 - [Alerts that ended together left no record](alerts-that-end-together-leave-no-record.md)
