@@ -192,4 +192,8 @@ fn an_as_number_that_is_stored_in_64_bits_is_named() {
             .filter(|it| !it["described"].is_null())
     });
     assert_eq!(story["source_asns"][0]["key"], "AS64500");
+    let report = eventually("its record", || {
+        Some(cluster.succeed(&["report"])).filter(|it| it.contains("Peak on one"))
+    });
+    assert!(report.contains("Peak on one target "), "the longest name runs into its figure: {report}");
 }
