@@ -4,6 +4,8 @@
 //! repeated changes no sum. Every amount is a plain sum over edges, so whatever stands between many edges and a controller
 //! can add their reports up and report as one.
 
+use std::collections::BTreeSet;
+
 use floodwall_model::{ClassSet, Epoch, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -24,6 +26,8 @@ pub struct Drops {
     pub versions: [u64; 2],
     /// Every filter of those was in effect.
     pub has_every_filter: bool,
+    /// The targets that are left out of that claim, since the edge lacked their filters or wider ones.
+    pub lacking: BTreeSet<IpNet>,
     pub counting: Counting,
     /// The counters are those of real packets, so what they lack has not been dropped.
     pub is_measured: bool,
@@ -39,7 +43,7 @@ impl Drops {
     /// The part that bears on filters which no commit has followed yet.
     pub fn provisional(&self) -> Self {
         let filters = self.filters.iter().filter(|dropped| dropped.is_provisional).cloned().collect();
-        Self { filters, uncounted: self.uncounted.clone(), ..*self }
+        Self { filters, uncounted: self.uncounted.clone(), lacking: self.lacking.clone(), ..*self }
     }
 }
 

@@ -183,6 +183,7 @@ impl Book {
         let may_have_dropped =
             self.first_began.is_some_and(|began| began <= epoch) || !entry.counted.is_empty();
         let before = entry.has_drops_beside_export().then(|| self.entries.get(epoch - 1).export).flatten();
+        let is_everywhere = entry.lacked_at.is_none();
         Second {
             entry,
             seen_before: before.map(|export| export.own).unwrap_or_default(),
@@ -191,14 +192,20 @@ impl Book {
             rate_limit: first.effect.rate_limit.filter(|_| is_steady && !first.effect.is_mixed),
             edges: edges.count(),
             inner_allowance: self.inner_allowance,
-            is_closed: is_steady && !first.effect.is_mixed && roll.open_edge(&first).is_none(),
+            is_closed: is_steady
+                && is_everywhere
+                && !first.effect.is_mixed
+                && roll.open_edge(&first).is_none(),
             is_changing: !is_steady
+                && is_everywhere
                 && !last.effect.is_mixed
                 && roll.open_edge(&Period { version: 0, ..last }).is_none(),
             unexported: None,
             is_reported: roll.silent.is_clear() || !may_have_dropped,
             lacks_counters: roll.lacks_counters,
-            gauge: roll.gauge(&first).filter(|_| is_steady && first.effect == self.period().effect),
+            gauge: roll
+                .gauge(&first)
+                .filter(|_| is_steady && is_everywhere && first.effect == self.period().effect),
         }
     }
 

@@ -86,6 +86,12 @@ impl Account {
         for dropped in &drops.filters {
             self.enter(edge, drops, dropped, is_overdue);
         }
+        for lacked in &drops.lacking {
+            for target in Vec::from_iter(around(&self.wide, *lacked).map(|(wider, _)| wider).chain([*lacked]))
+            {
+                self.revise(target, epoch).entries.open(epoch).lacked_at = Some(edge as u32);
+            }
+        }
         let heirs = Vec::from_iter(drops.uncounted.iter().flat_map(|target| self.heirs(*target, drops)));
         for target in drops.uncounted.iter().chain(&heirs) {
             let book = self.revise(*target, epoch);
@@ -117,7 +123,11 @@ impl Account {
     fn enter(&mut self, edge: usize, drops: &Drops, dropped: &Dropped, is_overdue: bool) {
         let (epoch, has_room) = (drops.epoch, self.totals < MOST_TOTALS);
         let heirs = self.heirs(dropped.target, drops);
+        let has_trusted = self.has_trusted[usize::from(dropped.target.addr().is_ipv6())];
         let book = self.revise(dropped.target, epoch);
+        if has_trusted && book.period().effect.step == Mitigation::Blackhole {
+            book.entries.open(epoch).may_count_trusted = true;
+        }
         // What a scrubbing centre drops may never reach a router that exports.
         let is_exported = matches!(drops.counting, Counting::Exported | Counting::OnlyExported)
             && book.period().effect.step != Mitigation::Divert

@@ -100,6 +100,8 @@ pub struct Account {
     shards: BTreeMap<ShardId, [RangeSet<Epoch>; 2]>,
     /// How many edges' totals the books held at the last count.
     totals: usize,
+    /// Whether any source is trusted, in IPv4 and in IPv6.
+    has_trusted: [bool; 2],
 }
 
 impl Account {
@@ -113,6 +115,8 @@ impl Account {
     }
 
     pub fn handle_time(&mut self, now: Epoch, plan: &Plan) {
+        self.has_trusted =
+            [false, true].map(|v6| plan.policy.trusted.iter().any(|it| it.addr().is_ipv6() == v6));
         if self.edges.follow(plan) {
             self.overdue = Changed::of(now - KEPT_SECONDS..now);
         }

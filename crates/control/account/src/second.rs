@@ -265,7 +265,10 @@ impl Second {
         });
         let covered = counters.clone().fold(ClassSet::NONE, |all, it| all | it.classes);
         let edges = counters.clone().map(|it| it.counters as usize).max().unwrap_or(0);
-        let (matched, dropped) = (seen.sum(covered), Together::of(counters, |it| self.inner_rows_in(it)));
+        let (matched, dropped) = (
+            seen.sum(covered),
+            Together::of(counters, |it| self.inner_rows_in(it) + self.told_by_export(it)),
+        );
         let passed = self.passed(matched, edges.min(self.edges));
         let [others, before] = [seen, &self.seen_before].map(|it| it.sum(classes.without(covered)));
         let with_export = |dropped: Volume| others + matched.larger(dropped + passed);
@@ -276,8 +279,8 @@ impl Second {
     /// The most that it was, going by what has been reported. `beside` is the part of the drops that is other traffic.
     pub(crate) fn most(&self, seen: &ByClass, classes: ClassSet, beside: Volume) -> Volume {
         let (matched, counters) = (self.matched(seen, classes), self.counters_of(classes));
-        let all: Volume = counters.clone().map(|it| it.rate).sum();
-        let unexported = all.less(counters.map(|it| it.exported).sum());
+        let all: Volume = counters.clone().map(|it| it.rate.less(self.told_by_export(it))).sum();
+        let unexported: Volume = counters.map(|it| it.rate.less(it.exported)).sum();
         let uncounted = matched.less(self.counted_of(matched));
         seen.sum(classes).less(matched) + matched.larger(all.larger(unexported + uncounted).less(beside))
     }
@@ -322,6 +325,16 @@ impl Second {
         let theirs = pooled.counters_of(classes).filter(|it| it.place != Place::OwnRow);
         let theirs = theirs.map(|it| it.rate.less(it.exported)).sum();
         pooled.most(&nothing, classes, pooled.shown_beside(&nothing, classes)).zip(theirs, u64::min)
+    }
+
+    /// Whether its drops may include trusted sources' packets, as a blackhole's do.
+    pub fn may_count_trusted(&self) -> bool {
+        self.entry.may_count_trusted
+    }
+
+    /// The part of a counter of which only the export can say how much counts towards a limit.
+    pub(crate) fn told_by_export(&self, counted: &Counted) -> Volume {
+        if self.may_count_trusted() { counted.exported } else { Volume::ZERO }
     }
 
     fn inner_rows_in(&self, counted: &Counted) -> Volume {

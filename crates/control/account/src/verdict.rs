@@ -129,7 +129,11 @@ impl Case<'_> {
         let own =
             second.counters().filter(|it| self.owns(it, book) && it.classes.without(classes).is_empty());
         reaches(second.least(self.seen, classes, |it| self.owns(it, book)), limit)
-            || reaches(own.map(|it| it.rate).sum::<Volume>() + self.under_wider(second)[0], limit)
+            || reaches(
+                own.map(|it| it.rate.less(second.told_by_export(it))).sum::<Volume>()
+                    + self.under_wider(second)[0],
+                limit,
+            )
     }
 
     /// Wider rules hit all of the `covered` classes.
@@ -249,6 +253,7 @@ impl Account {
         } else {
             let roll = self.edges.roll(epoch);
             let open = book.periods_in(roll).find_map(|period| roll.open_edge(&period));
+            let open = open.or(second.entry.lacked_at.map(|edge| edge as usize));
             Verdict::Together(open.map(|edge| self.edges.name(edge).clone()))
         }
     }

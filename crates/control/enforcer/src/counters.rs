@@ -116,6 +116,7 @@ impl Counters {
         let open = self.open.get_or_insert_with(|| Drops { is_whole: false, ..now.clone() });
         open.is_whole &= now.is_whole && (0..=1).contains(&(now.epoch - open.epoch));
         open.has_every_filter &= now.has_every_filter;
+        open.lacking.extend(&now.lacking);
         open.versions = [open.versions[0].min(now.versions[0]), open.versions[1].max(now.versions[1])];
         (open.epoch != now.epoch).then(|| std::mem::replace(open, now))
     }

@@ -14,6 +14,8 @@ use crate::counters::Counters;
 use crate::pollers::{Of, POSTED_WITHIN, Pollers, Source};
 use crate::wanted::{Filters, Wanted};
 
+const MOST_LACKING: usize = 256;
+
 #[derive(Debug)]
 pub(crate) struct Entry {
     /// What the edge was given. Its drops count even while it is not known to be in effect.
@@ -234,11 +236,13 @@ impl Installed {
     pub(crate) fn report(&mut self, now: Time, instant: Instant, wanted: &Wanted) -> EdgeReport {
         let reported = self.versions.len().saturating_sub(std::mem::take(&mut self.unreported).max(1));
         let installed = self.versions.range(reported..).copied().collect();
+        let lacking = self.lacking(wanted);
         let ended = self.counters.handle_state(Drops {
             epoch: now.epoch(),
             is_whole: !self.is_unknown(),
             versions: [self.version().unwrap_or(0); 2],
-            has_every_filter: self.shortfall.is_none() && wanted.refused().is_empty(),
+            has_every_filter: lacking.is_some(),
+            lacking: lacking.unwrap_or_default(),
             counting: counting(&self.binding.settings),
             can_blackhole: self.binding.settings.abilities().blackhole,
             ..Drops::default()
@@ -267,6 +271,20 @@ impl Installed {
             abilities: self.binding.settings.abilities(),
             ..EdgeReport::default()
         }
+    }
+
+    /// The targets of the rules that the edge lacks, and of those inside them. `None` if they are too many to list each second.
+    fn lacking(&self, wanted: &Wanted) -> Option<BTreeSet<IpNet>> {
+        let lacked = self.shortfall.iter().flat_map(|it| &it.targets).chain(wanted.refused().keys());
+        let mut all = BTreeSet::new();
+        for target in lacked {
+            let inside = self.entries.range(target..).take_while(|(inner, _)| target.contains(*inner));
+            all.extend(inside.map(|(_, entry)| wanted.rule_of(&entry.filter).0.target).chain([*target]));
+            if all.len() > MOST_LACKING {
+                return None;
+            }
+        }
+        Some(all)
     }
 
     /// Whatever the edge drops for a rule, under whatever target, counts for that rule or is listed as uncounted.

@@ -96,14 +96,19 @@ pub(crate) fn dropped_flood(
     let next =
         rule.orders.iter().filter_map(|it| it.until).min().filter(|it| it.ms_since(now) <= FRESH_MS)?;
     let (target, classes) = (rule.target(), exposed(rule, next.max(now.plus_ms(AHEAD_MS))));
-    let limit = plan.customers.row_around(target)?.chosen_limit(target);
+    // A wider target's drops may all be one host's.
+    let row = plan.customers.row_around(target).filter(|_| target.prefix_len() == target.max_prefix_len())?;
+    let overall = ClassLimit { classes: ClassSet::ALL, limit: row.chosen_limit(target) };
     // It must still be fresh when the decider asks, up to a second from now.
     let floods = (now.plus_ms(-FRESH_MS).epoch() + 2..=now.epoch()).filter_map(|epoch| {
-        let second = account.second(target, epoch);
-        let load =
-            second.load(&[ClassLimit { classes, limit }])?.least.min(limit.load(second.dropping().least));
-        let flooded = (load >= 1.0).then(|| heaviest(second.hit_parts(classes), limit))??;
-        Some((second.is_read(), (epoch, flooded)))
+        let second = Some(account.second(target, epoch)).filter(|it| !it.may_count_trusted())?;
+        let each = row.limits.by_class.iter().chain([&overall]).filter_map(|on| {
+            let (classes, limit) = (on.classes & classes, on.limit);
+            let load =
+                second.load(&[ClassLimit { classes, limit }])?.least.min(limit.load(second.dropping().least));
+            (load >= 1.0).then(|| heaviest(second.hit_parts(classes), limit))?
+        });
+        Some((second.is_read(), (epoch, each.reduce(|all, more| all | more)?)))
     });
     floods.max_by_key(|(is_read, _)| *is_read).map(|(_, flood)| flood)
 }

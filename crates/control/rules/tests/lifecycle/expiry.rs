@@ -1,6 +1,6 @@
 //! An order that runs out in mid-flood leaves no gap, and no more of itself than the flood needs.
 
-use floodwall_model::{Class, ClassSet};
+use floodwall_model::{Class, ClassLimit, ClassSet};
 use floodwall_rules::{Block, Command, Measure, Origin};
 use itertools::iproduct;
 
@@ -167,4 +167,24 @@ fn alert_only_ends_a_floods_matches_beside_an_order() {
     rig.apply(Command::Block(order)).unwrap();
     rig.replan(|plan| plan.policy.alert_only = true);
     assert_eq!(rig.matches(VICTIM), ["gre"]);
+}
+
+#[test]
+fn a_hidden_flood_over_the_limit_on_its_class_keeps_its_match() {
+    let (mut rig, mut row) = (Rig::new(), row("acme", "10.0.0.0/16"));
+    row.limits.by_class = vec![ClassLimit { classes: Class::Icmp.into(), limit: limit(100) }];
+    rig.replan(|plan| plan.customers = vec![row].into());
+    order(&mut rig, &["icmp"], Some(20));
+    rig.pass(21, &Second::quiet().dropped([Some(500), Some(0)]));
+    assert_eq!(rig.matches(VICTIM), ["icmp"]);
+}
+
+/// A carpet and a flood on one host give the same counter, and the second must not keep its neighbours blocked.
+#[test]
+fn a_subnets_order_ends_on_time_though_its_counter_is_over_the_limit() {
+    let mut rig = Rig::new();
+    let block = Block::new(net("10.0.0.0/24"), Class::Udp.into(), None, "bob");
+    rig.apply(Command::Block(Block { lasts_seconds: Some(20), ..block })).unwrap();
+    rig.pass(22, &Second::quiet().dropped([Some(1000 * LIMIT), Some(0)]));
+    assert!(rig.targets().is_empty());
 }

@@ -189,3 +189,15 @@ fn an_enforcer_that_has_forgotten_a_poller_proves_neither_a_miss_nor_quiet() {
         assert!(rig.targets().is_empty());
     }
 }
+
+#[test]
+fn a_filter_that_an_edge_lacks_casts_no_doubt_on_the_counters_of_others() {
+    for (lacked, is_believed) in [("2001:db8::7/128", true), (VICTIM, false)] {
+        let (mut rig, lacking) = (reflected(), Some(net(lacked)));
+        assert_eq!(course(&mut rig, 30, &Second { lacking, ..dropping(0) }).len() > 1, is_believed);
+        let (mut rig, usual) =
+            (Rig::flooded(), Second::seen(&[(Class::Udp, 800)]).dropped([Some(800), Some(0)]));
+        rig.pass(70, &Second { lacking, ..usual });
+        assert_eq!(rig.targets().is_empty(), is_believed);
+    }
+}

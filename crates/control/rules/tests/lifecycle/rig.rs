@@ -84,6 +84,7 @@ pub(crate) struct Second {
     /// The part of each edge's drops that piled up in a stall.
     pub(crate) backlog: u64,
     pub(crate) counting: [Counting; 2],
+    pub(crate) lacking: Option<ipnet::IpNet>,
     pub(crate) measured: [bool; 2],
     pub(crate) pollers: (floodwall_wire::drops::Headcount, Epoch),
     /// The class that the edges' counters name, if they are not for the whole target.
@@ -122,6 +123,7 @@ impl Second {
             abilities: Abilities::ALL,
             backlog: 0,
             counting: Default::default(),
+            lacking: None,
             measured: [false; 2],
             pollers: Default::default(),
             counted_as: None,
@@ -602,6 +604,7 @@ impl Rig {
                 is_whole: true,
                 versions: [std::mem::replace(&mut self.versions[index], version), version],
                 has_every_filter: true,
+                lacking: second.lacking.into_iter().collect(),
                 counting: second.counting[index],
                 is_measured: second.measured[index],
                 pollers: second.pollers,
