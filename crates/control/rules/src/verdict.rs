@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Crossing, Matching, Plan, Plans, Sieve, Time};
+use floodwall_model::{ClassSet, Crossing, Level, Matching, Plan, Plans, Sieve, Time};
 use ipnet::IpNet;
 
 use crate::flood::{Flood, holds_only};
@@ -124,18 +124,24 @@ fn is_outdated(flood: &Flood, used: &Plan, plans: &Plans) -> bool {
     }
 }
 
-/// Whether a flood is from a replica that had missed a narrower rule, whose flood may be all that it saw. If more is there,
-/// it proves that once it has the rules, which a tentative controller does not send.
-fn has_missed_a_rule(flood: &Flood, Context { ledger, now, is_tentative, .. }: Context<'_>) -> bool {
+/// Whether a flood is from a replica that had missed a rule, whose flood may be all that it saw. That is a narrower rule, or for
+/// a customer's total any other of that customer. If more is there, it proves that once it has the rules, which a tentative
+/// controller does not send.
+fn has_missed_a_rule(flood: &Flood, Context { ledger, plan, now, is_tentative, .. }: Context<'_>) -> bool {
     let target = flood.target();
-    let mut inside = ledger.rules_in(target..).take_while(|rule| target.contains(&rule.target()));
+    let is_missed = |rule: &Rule| {
+        rule.first_version > flood.rules_version
+            && rule.target() != target
+            && now.ms_since(rule.acknowledged_at) >= RULE_NEWS_MS
+    };
+    let owner = |target| plan.customers.row_around(target).map(|row| &row.customer);
     flood.provisional_since.is_none()
         && !is_tentative
-        && inside.any(|rule| {
-            rule.target() != target
-                && rule.first_version > flood.rules_version
-                && now.ms_since(rule.acknowledged_at) >= RULE_NEWS_MS
-        })
+        && flood.rules_version < ledger.version()
+        && match flood.evidence.level {
+            Level::Customer => ledger.rules().any(|it| is_missed(it) && owner(it.target()) == owner(target)),
+            _ => ledger.rules_in(target..).take_while(|it| target.contains(&it.target())).any(is_missed),
+        }
 }
 
 /// Why a plan allows no automatic rule on a target.

@@ -104,3 +104,16 @@ fn the_total_is_noted_for_an_alert_too_and_is_in_doubt_while_it_is_not_read() {
         assert_eq!((second.customer_total().packets, second.is_total_doubted()), noted);
     }
 }
+
+#[test]
+fn a_pick_by_a_replica_that_had_missed_another_of_the_customers_rules_is_not_taken() {
+    let mut rig = picked();
+    rig.stall(1000);
+    for (version, rules) in [(rig.ledger.version() - 1, 2), (rig.ledger.version(), 3)] {
+        let limit = ClassLimit { classes: ClassSet::ALL, limit: limit(2000) };
+        let crossing = Crossing { level: Level::Customer, limit, ..rig.crossing("10.0.0.9/32", Class::Udp) };
+        rig.hear_together(version, vec![crossing]);
+        rig.lead();
+        assert_eq!(rig.targets().len(), rules);
+    }
+}

@@ -259,6 +259,7 @@ impl Detector {
                 self.tree.forget_past(target, row);
                 continue;
             }
+            self.customers.handle_rule(&row.customer, target);
             for wider in [Level::Subnet, Level::Prefix].map(|level| row.target(level, target.addr())) {
                 let proofs =
                     self.tree.track(wider).into_iter().flat_map(|track| track.proved.iter_mut().flatten());

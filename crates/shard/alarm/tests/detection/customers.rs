@@ -47,24 +47,27 @@ fn a_carpet_under_every_rows_limit_gets_the_fewest_rules_in_time_behind_any_rout
     }
 }
 
-/// Each replica has sums of its own, and all of their picks become rules.
 #[test]
-#[should_panic(expected = "are picked by some replica")]
-fn known_issue_small_differences_between_hosts_do_not_change_which_are_picked() {
-    let picks = (0..4).flat_map(|lightest| {
-        let mut network = customer(300);
-        for nth in 0..4 {
-            network.send(
-                PROMPT,
-                &hosts_of(nth)[..1],
-                Class::Udp,
-                if nth == lightest { 185.0 } else { 200.0 },
-                2000..6000,
-            );
+fn replicas_that_rank_nearly_equal_hosts_differently_block_only_as_many_as_are_needed() {
+    assert_three_of_four_are_picked(100);
+}
+
+#[test]
+#[should_panic(expected = "[4, 4]")]
+fn known_issue_a_slow_commit_gives_a_total_no_more_rules_than_it_needs() {
+    assert_three_of_four_are_picked(700);
+}
+
+fn assert_three_of_four_are_picked(commit_ms: i64) {
+    for onset in (2000..2200).step_by(40) {
+        let mut network = Network { siblings_ms: Some(commit_ms), ..customer(300) };
+        for (nth, kpps) in (0..).zip([180.0, 210.0, 210.0, 195.0]) {
+            network.send(PROMPT, &hosts_of(nth)[..1], Class::Udp, kpps, onset..6000);
         }
-        network.play(6000).rules_at(6000).into_keys()
-    });
-    assert_eq!(picks.unique().count(), 3, "too many are picked by some replica");
+        network.send(Router { collector: 1, ..PROMPT }, &hosts_of(0)[..1], Class::Udp, 30.0, onset..6000);
+        let outcome = network.play(6000);
+        assert_eq!([outcome.rules_at(onset + 1000).len(), outcome.targets().len()], [3; 2], "{outcome:?}");
+    }
 }
 
 #[test]

@@ -107,6 +107,8 @@ pub(crate) struct Network {
     pub(crate) down: (Range<i64>, i64),
     /// Until then, no crossing gets a rule.
     pub(crate) blocks_from: i64,
+    /// Each shard has a second replica, which does not hear the second collector, and rules take so long to reach the replicas.
+    pub(crate) siblings_ms: Option<i64>,
 }
 
 /// What became of the crossings, each with its time.
@@ -147,6 +149,7 @@ impl Network {
             paused: 0..0,
             down: (0..0, 0),
             blocks_from: 0,
+            siblings_ms: None,
         }
     }
 
@@ -196,8 +199,10 @@ impl Network {
     pub(crate) fn play(&self, until: i64) -> Outcome {
         let (plans, from) = (self.plans(), -3000);
         let mut forwarders = [1, 2].map(|seed| Forwarder::new(plans.clone(), seed, START.plus_ms(from)));
-        let mut detectors: Vec<_> =
-            (0..self.shards).map(|_| Detector::new(plans.clone(), START.plus_ms(from))).collect();
+        let shards = usize::from(self.shards);
+        let mut detectors: Vec<_> = (0..shards << u8::from(self.siblings_ms.is_some()))
+            .map(|_| Detector::new(plans.clone(), START.plus_ms(from)))
+            .collect();
         let mut arrivals = [0, 1].map(|collector| {
             let streams = (1..).zip(&self.streams).filter(|(_, it)| it.router.collector == collector);
             let mut all: Vec<_> = streams
@@ -213,12 +218,14 @@ impl Network {
         let (mut outcome, mut rules) = (Outcome::default(), self.rules.clone());
         for ms in (from..until).step_by(TICK_MS as usize) {
             let now = START.plus_ms(ms);
-            for (shard, detector) in (0..).zip(&mut detectors) {
-                detector.set_place(shard, 0);
+            let late_rules = self.siblings_ms.map(|late_ms| outcome.rules_at(ms - late_ms));
+            for (nth, detector) in detectors.iter_mut().enumerate() {
+                let shard = (nth % shards) as ShardId;
+                detector.set_place(shard, nth / shards);
                 detector.handle_time(now);
                 let is_read = |target: &IpNet| plans.newest().shard_for(*target) == Some(shard);
                 detector.set_read(rules.keys().copied().filter(is_read).collect());
-                detector.set_rules(&rules);
+                detector.set_rules(late_rules.as_ref().unwrap_or(&rules));
             }
             for (collector, (forwarder, arrivals)) in (0..).zip(forwarders.iter_mut().zip(&mut arrivals)) {
                 if collector == 1 && self.paused.contains(&ms) {
@@ -238,6 +245,11 @@ impl Network {
                 forwarder.poll_alarms(Instant(now.0 * 1000), now, |shard, alarm| {
                     let answered = alarm.answered.first().map(|(_, number)| *number);
                     detectors[usize::from(shard)].handle_alarm(collector, &alarm, answered);
+                    if let Some(sibling) =
+                        detectors.get_mut(shards + usize::from(shard)).filter(|_| collector == 0)
+                    {
+                        sibling.handle_alarm(collector, &alarm, Some(sibling.whole_watch().number));
+                    }
                 });
             }
             for (shard, detector) in detectors.iter_mut().enumerate() {
@@ -253,7 +265,7 @@ impl Network {
                         outcome.blocks.push((ms, target, classes));
                     }
                 }
-                if let Some(watch) = detector.poll_watch() {
+                if let Some(watch) = detector.poll_watch().filter(|_| shard < shards) {
                     forwarders.iter_mut().for_each(|it| it.handle_watch(&shard.to_string().into(), &watch));
                 }
             }

@@ -27,6 +27,8 @@ const ROW: usize = 10;
 const OPEN_MS: i64 = 4000;
 /// What the first picks leave is judged by its later samples alone once they are so many, and so right to a tenth.
 const FAIR_SAMPLES: f64 = 100.0;
+/// Each replica leaves a total's picks for this long to each sibling before it, which is time to commit them.
+const TURN_MS: i64 = 250;
 
 /// Some of a customer's traffic, and what it proves.
 struct Look<'a> {
@@ -61,18 +63,32 @@ impl Detector {
         customer.choice.take_if(|(_, chosen_at)| now.ms_since(*chosen_at) > OPEN_MS);
         let waits_since = &mut customer.track.waits_since[Test::Chosen as usize];
         *waits_since = verdict.proof.as_ref().map(|_| waits_since.unwrap_or(now));
+        customer.turn.take_if(|_| verdict.crossing.is_none() && verdict.proof.is_none());
         let open = verdict.crossing.zip(customer.choice.as_ref());
         let more = open
             .and_then(|(crossing, (choice, _))| self.pick_more(customer, traffic.clone(), choice, &crossing));
         let more = more.filter(|(_, picks)| !picks.is_empty());
         let picks = more.or_else(|| self.pick_first(customer, traffic, &verdict.proof?));
-        if let Some((choice, picks)) = picks.filter(|(_, picks)| !picks.is_empty()) {
+        let picks = picks.filter(|(_, picks)| !picks.is_empty());
+        customer.turn.take_if(|(_, is_answered)| *is_answered && picks.is_none());
+        if let Some((choice, picks)) = picks.filter(|_| self.takes_turn(customer)) {
             customer.choice = Some((choice, customer.choice.as_ref().map_or(now, |(_, at)| *at)));
             customer.picks.extend(picks.iter().map(|pick| (pick.target, pick.clone())));
             (customer.repeat, customer.track.waits_since) = ((now.plus_ms(REPEAT.0), 0), Default::default());
             found.extend(picks);
         }
         work
+    }
+
+    /// Whether this replica is to make the picks that are needed. Replicas rank nearly equal targets differently, and each pick
+    /// becomes a rule, so they must not pick at once.
+    fn takes_turn(&self, customer: &mut Customer) -> bool {
+        let (since, _) = *customer.turn.get_or_insert((self.now, false));
+        let at = since.plus_ms(TURN_MS * self.watchlist.place as i64);
+        if at > self.now {
+            customer.due = customer.due.min(at);
+        }
+        customer.turn.take_if(|_| at <= self.now).is_some()
     }
 
     fn floor_of(&self, customer: &Customer) -> Slice {

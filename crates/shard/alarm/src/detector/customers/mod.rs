@@ -54,6 +54,8 @@ struct Customer {
     /// The crossings that no rule has answered, and when they are next repeated.
     picks: BTreeMap<IpNet, Crossing>,
     repeat: (Time, u32),
+    /// Since when it has been leaving the next picks to a sibling, and whether the customer has got a rule since.
+    turn: Option<(Time, bool)>,
     /// The targets that have rules for the total, and when a controller last said so.
     ruled: BTreeMap<IpNet, Time>,
     /// When the total with their traffic was last looked at, and when it was last over the limit.
@@ -82,6 +84,14 @@ impl Customers {
 
     pub(super) fn due(&self) -> Option<Time> {
         self.watched.values().map(|customer| customer.due).min()
+    }
+
+    /// A customer's rule has begun or widened. Picks that did not count on it are made afresh, if they are still needed.
+    pub(super) fn handle_rule(&mut self, name: &str, target: IpNet) {
+        if let Some(customer) = self.watched.get_mut(name).filter(|it| !it.picks.contains_key(&target)) {
+            customer.picks.clear();
+            customer.turn.iter_mut().for_each(|(_, is_answered)| *is_answered = true);
+        }
     }
 
     pub(super) fn has_picked_inside(&self, target: IpNet) -> bool {
@@ -117,6 +127,7 @@ impl Detector {
                 choice: None,
                 picks: BTreeMap::new(),
                 repeat: (now, 0),
+                turn: None,
                 ruled: BTreeMap::new(),
                 looked_at: now,
                 over_at: None,
