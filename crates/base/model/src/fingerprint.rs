@@ -128,6 +128,12 @@ impl Matching {
         Self::new(classes, fingerprint)
     }
 
+    /// Whether it lacks some of `other`'s selectors, and was not chosen later and shown to do without them.
+    pub fn overlooks(&self, other: &Self) -> bool {
+        let has_narrowed = self.replaces(other) && self.fingerprint.as_ref().is_some_and(|it| !it.only_adds);
+        !has_narrowed && self.with_rival(other).is_some()
+    }
+
     /// A next generation that also hits all that a rival's fingerprint does, unless this one does so already.
     pub fn with_rival(&self, rival: &Self) -> Option<Self> {
         let (own, theirs) = self.fingerprint.as_ref().zip(rival.fingerprint.as_ref())?;

@@ -6,6 +6,7 @@
 //! filter is still waiting, it is an orphan: the edge then presents its warrants, from which the controllers can adopt it.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -59,6 +60,19 @@ impl Awaiting {
         committed.answer().holds(&self.filter.matching())
             && (self.filter.rule_id == committed.rule_id || self.judged <= version)
     }
+
+    /// Goes on adding its selectors if the committed filter overlooks them, since they may be what stops the flood. The leader
+    /// then adopts them by their warrant. Returns whether it does.
+    pub(crate) fn outlasts(&mut self, committed: &Filter) -> bool {
+        let is_overlooked = self.filter.rule_id == committed.rule_id
+            && committed.matching().overlooks(&self.filter.matching());
+        let both = self.filter.fingerprint.as_mut().zip(committed.fingerprint.as_ref());
+        if let Some((own, theirs)) = both.filter(|_| is_overlooked) {
+            let own = Arc::make_mut(own);
+            (own.generation, own.only_adds) = (theirs.generation.saturating_add(1), true);
+        }
+        is_overlooked
+    }
 }
 
 #[derive(Debug, Default)]
@@ -93,7 +107,11 @@ impl Provisionals {
                 (new.since, new.is_orphan) = (old.since, old.is_orphan);
             }
             let restated = new.warrants.first().map_or(Matching::NONE, |(proved, _)| proved.clone());
-            new.warrants.extend(old.warrants.into_iter().filter(|(proved, _)| !restated.holds(proved)));
+            new.warrants.extend(
+                old.warrants
+                    .into_iter()
+                    .filter(|(proved, _)| !restated.holds(proved) || restated.overlooks(proved)),
+            );
             new.filter.set_matching(old.filter.matching().join(&new.filter.matching()));
             (new.judged, new.is_large) = (new.judged.max(old.judged), new.is_large || old.is_large);
             new.arrived_at = new.arrived_at.max(old.arrived_at);

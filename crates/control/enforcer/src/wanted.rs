@@ -303,7 +303,12 @@ impl Wanted {
         for filter in put {
             let target = filter.target;
             let held = self.filters.get(&target).filter(|held| ***held == filter).cloned();
-            if self.provisional.by_target.get(&target).is_some_and(|it| it.is_met_by(&filter, version)) {
+            if self
+                .provisional
+                .by_target
+                .get_mut(&target)
+                .is_some_and(|it| it.is_met_by(&filter, version) && !it.outlasts(&filter))
+            {
                 self.provisional.by_target.remove(&target);
             }
             // Most commits only confirm what the edge has.

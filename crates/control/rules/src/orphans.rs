@@ -133,6 +133,11 @@ impl Decider {
         let is_widening = ledger.rule(warrant.target).is_some();
         let is_vouched_for = is_fresh(warrant.sealed_at, context.now);
         let mut flood = Flood::adopted(warrant, context);
+        let ruled =
+            ledger.rule(target).map(|rule| rule.filter.matching()).filter(|it| it.overlooks(&flood.matching));
+        if let Some(both) = ruled.and_then(|it| it.join(&flood.matching).with_rival(&flood.matching)) {
+            flood.matching = both;
+        }
         if !has_dropped && !is_vouched_for {
             flood.disown(context.instant);
         }

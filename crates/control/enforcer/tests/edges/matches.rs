@@ -52,7 +52,8 @@ async fn an_edge_keeps_the_first_fingerprint_of_a_generation_and_takes_a_later_o
         (1, "udp length 90", true, "tcp flags rst; udp length 92"),
         (2, "udp length 93", false, "tcp flags rst; udp length 92"),
         (3, "udp length 94", false, "tcp flags rst; udp length 94"),
-        (3, "udp length 95", true, "tcp flags rst; udp length 95"),
+        (3, "udp length 95", true, "tcp flags rst; udp length 94; udp length 95"),
+        (5, "udp length 95", true, "tcp flags rst; udp length 95"),
         (2, "udp length 92", false, "tcp flags rst; udp length 95"),
     ] {
         let (filter, version) = (fine(HOST, generation, &[text]), rig.reported().0.unwrap());

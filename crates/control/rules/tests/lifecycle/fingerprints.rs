@@ -100,6 +100,22 @@ fn a_replacement_that_only_an_edge_remembers_is_committed() {
 }
 
 #[test]
+fn a_rivals_choice_that_an_edge_has_in_force_is_added_to_the_rule_unless_that_has_narrowed_since() {
+    for (generation, expected) in [(1, &["udp length 90", "udp length 1400"][..]), (2, &["udp length 90"])] {
+        let mut rig = Rig::new();
+        rig.hear(proof(&rig, 1, "udp length 1400"));
+        let orphan = rig.orphan();
+        rig.restart();
+        rig.hear(proof(&rig, generation, "udp length 90"));
+        rig.lead();
+        rig.present("edge-0", &orphan, 0);
+        rig.stall(500);
+        rig.lead();
+        assert_eq!(rig.matches(VICTIM), expected);
+    }
+}
+
+#[test]
 fn a_refit_starts_no_rule_holds_none_and_raises_no_alert_in_a_pause() {
     let mut rig = Rig::new();
     rig.hear(refit(&rig, 2, "udp length 90"));
