@@ -3,7 +3,7 @@
 ## The problem
 
 [The final seeds](final-seeds-0.6.0.md) showed three faults of automatic matches: a mixed flood that is never stopped, new matches that let a stopped flood through, and a mimic that is stopped late.
-Four rules were tried against them on 0901a986. **None is in the product,** since each broke another promise, and all three faults are still open.
+Four rules were tried against them on 0901a986. None of those is in the product, since each broke another promise. [The rules in use](#the-rules-in-use) came later.
 
 ## Why a mixed flood is never stopped
 
@@ -33,9 +33,36 @@ Any change can shift a seed, so a pass is weak evidence. No option ran on new se
 
 The first three also leave room for what other classes carry now, where that is more than usual. The first two also treat a lesser leak as urgent if cheap matches leave the limit, and widen a replacement's margin. Those parts were not measured alone.
 
-## What is left to try
+## The rules in use
 
-- The last option also lowers the limits by which further vectors are found, which is the likely reason for its wrong protocol. It should lower them only where matches are chosen and leaks are judged. It must also leave out a collector whose routers export to a second one.
-- The first option mends all four seeds of late mimics and second vectors. The tests that it fails have floods of one length, so the proof might be asked only of matches with a fitted range.
-- No margin mends 500870 or 1000500689, where a match on SYNs becomes ranges of source ports. A bound assumes independent samples, and those may not be.
-- No option touches 5000500284. `Matching::holds` compares generations and not selectors, so an edge probably gives up its provisional filter for a committed rival that hits less.
+The simulator's checks were first made strict again. They had allowed 1.1 times the limit at a low worth, only the visible part of a flood after a move, and a relapse for a shape under a second old.
+
+1. **An answer to a leak only adds.** A full rule makes room by joining two matches into one that holds both.
+2. **A match is narrowed only while its traffic is in the export,** and not if its newest samples are a flood that the new matches miss. If the collectors have stopped sending what the rule hits, a new description is asked for.
+3. **A choice is checked after 650 ms.** If what passes has risen and is not surely under the limit, it is widened until it surely is. Being sure counts one unseen sample for each end of a new range.
+4. **A rise in what passes is taken to be as large where nothing has arrived,** at silent collectors and late routers. What has not risen is not scaled, so a dead collector alone costs a busy service nothing. The limits stay as they are, so no wrong vector is found.
+5. **An edge keeps the selectors that a commit overlooks,** and the leader adopts them.
+
+Of 21 seeds that had shown these faults, 11 failed the strict checks before, and none does now. `table_of_drawn_pairs` plays 240 random pairs of a service and a flood for each column. Its cells give the floods that were late, and the mean collateral. About a fifth of the floods are mimics, which is why that is high. The rows add up, since the rules were not measured alone.
+
+| | worth 20 | worth 100 | drops hidden | one of three collectors away |
+| --- | --- | --- | --- | --- |
+| before | 9, 18.8% | 0, 19.4% | 0, 19.8% | 3 and a relapse, 16.0% |
+| rules 1 to 4, without late routers or the ends of ranges | 4, 20.9% | 0, 19.5% | 0, 19.9% | 0, 18.3% |
+| with those | 3, 21.4% | 0, 19.8% | 0, 19.9% | 0, 18.3% |
+
+Two of the four late ones were second vectors at twice the limit, whose proof can take that long by chance.
+
+### What failed on the way
+
+- Making every second choice sure mended no more floods, and cost half a point at a worth of 20. Counting unseen samples in first choices too mended at most two, and cost up to 1.5 points at a worth of 100.
+- The check at first took a hint of a rise for enough beside any match. In a storm of 1,500 floods of one length, at a worth of 20, that made eight rules coarse. Beside single values the rise must now be plain.
+- Rule 1 cost a mimic at three quarters of the limit its service's ACKs, as [an earlier attempt](surely-stopped.md#two-attempts-that-are-not-in-the-product) had. One lucky second, nine seconds after the choice, passed for a lasting leak. A lasting leak must now fill half of the time since the choice, or three seconds.
+- Rule 2 left 24 of that storm's rules coarse, where 15 are allowed, because their last try came after the flood had ended. Coarse rules now go before other refinements, and their last try comes at 1.8 s.
+- A union of all replicas' choices was not tried. Three choices that differ a little would fill a rule at once.
+
+### What it costs, and what remains
+
+Behind routers that do not export their drops, a rule that began coarse now stays so. The limit comes before the service there.
+
+A flood that changes between its last samples and a narrowing still passes until it is followed. Only never narrowing would prevent that, and every rule of a storm would then keep its whole protocols.

@@ -59,6 +59,8 @@ A second seed ran beside other tests on the same five cores. All of its 160 floo
 
 ## Two attempts that are not in the product
 
+Other rules have since mended [the matches](matches-that-leak.md#the-rules-in-use) and [the totals](bugs/total-blocked-too-many-hosts.md).
+
 - **Fine matches are never given up.** `Follower::keeping` kept every selector unless the rule was coarse. That mended `known_issue_narrower_matches`, and one of the [16 leaking seeds](matches-that-leak.md) still let a stopped flood through. But one of five mimics at three quarters of the limit then got its service's acknowledgements dropped, and why was not traced.
 - **A total's picks go by address where their loads differ by under two deviations.** The picks then no longer depended on small differences. But in one seed a rest that was exactly at the limit got its next rule 180 ms later than it was owed.
 

@@ -134,6 +134,13 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A ninth match dropped the victim's whole service](ninth-match-took-the-service.md)
 - [The rule after a withdrawal or an expired order took an innocent protocol](next-rule-took-the-service.md)
 - [A slow ramp was taken for the service, and diverted](ramp-taken-for-the-service.md)
+- [New matches let a stopped flood through](new-matches-released-a-flood.md)
+- [A mixed flood stayed over its limit while a collector was away](mixed-flood-beside-an-absent-collector.md)
+- [A mimic or a second vector got past its first matches](mimic-got-past-its-first-matches.md)
+- [A customer's total blocked more hosts than it needed](total-blocked-too-many-hosts.md)
+- [A flood of a dozen flows cost its whole protocol](few-flows-cost-the-protocol.md)
+- [A probe before a flood was taken for the service](probe-taken-for-the-service.md)
+- [A rule's collateral said 0 while it hit the service](collateral-said-zero.md)
 - [A collector that had reconnected was never waited for again](reconnected-collector-never-awaited.md)
 - [A flood on never-block addresses blocked only their neighbours](never-block-flood-blocked-its-neighbours.md)
 - [One flooded address blocked a whole /13](one-flood-blocked-a-cut-row.md)

@@ -136,6 +136,25 @@ impl Selector {
         (self.protocol == other.protocol && do_sources_nest && !both.is_empty()).then_some(both)
     }
 
+    /// The narrowest selector that hits all that either does, if they are of one protocol.
+    pub fn around(self, other: Self) -> Option<Self> {
+        let range = |own: Option<(u16, u16)>, other: Option<(u16, u16)>| {
+            own.zip(other).map(|(own, other)| (own.0.min(other.0), own.1.max(other.1)))
+        };
+        (self.protocol == other.protocol).then(|| Self {
+            protocol: self.protocol,
+            src: std::iter::successors(self.src, IpNet::supernet)
+                .find(|it| other.src.is_some_and(|other| it.contains(&other))),
+            src_port: range(self.src_port, other.src_port),
+            dst_port: range(self.dst_port, other.dst_port),
+            length: range(self.length, other.length),
+            tcp_flags: (self.tcp_flags.zip(other.tcp_flags))
+                .map(|(own, other)| TcpFlags { set: own.set & other.set, clear: own.clear & other.clear })
+                .filter(|it| it.set | it.clear != 0),
+            fragment: self.fragment && other.fragment,
+        })
+    }
+
     /// The signature that it lies within, or else every class of its protocol.
     pub fn classes(self) -> ClassSet {
         let all = self.protocol.classes();

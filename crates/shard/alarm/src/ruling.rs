@@ -2,10 +2,14 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwall_model::{Action, ClassSet, Filter, Fingerprint, Headers, Manual, Selector};
 use floodwall_wire::alarm::Tag;
 use ipnet::IpNet;
+
+/// For this long after a rule has changed, its matches may yet be chosen afresh on the traffic that they hit.
+pub(crate) const UNSETTLED: Duration = Duration::from_secs(2);
 
 pub(crate) struct Ruling {
     /// Its floods' coarse classes, and the finer matches for those.

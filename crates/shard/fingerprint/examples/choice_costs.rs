@@ -60,6 +60,7 @@ fn main() {
             let random = &mut StdRng::seed_from_u64(seed);
             let (usual, mut now) = (draw(&WEB, 256, 40_000.0, random), draw(flood, 214, 200_000.0, random));
             let scope = Scope {
+                heard: 1.0,
                 classes: ClassSet::from_iter(now.iter().map(|it| it.class)).as_matched(),
                 limits: &limits,
                 foreign: &[],

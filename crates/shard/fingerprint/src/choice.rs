@@ -1,6 +1,8 @@
 //! Makes a whole answer of the searches under each limit: one that has a match for every class of the flood, and fits a rule.
 
-use floodwall_model::{Class, ClassLimit, ClassSet, Fingerprint, Headers, Portion, Protocol, Selector};
+use floodwall_model::{
+    Blend, Class, ClassLimit, ClassSet, Fingerprint, Headers, Portion, Protocol, Selector,
+};
 use itertools::Itertools;
 
 use crate::cells::MOST_CELLS;
@@ -25,6 +27,8 @@ pub struct Scope<'a> {
     /// The selectors that another replica chose on samples which this one may lack. Every replacement must hit all that they
     /// do, even after wider ones have taken their place.
     pub foreign: &'a [Selector],
+    /// The part of the collectors whose traffic is in the samples.
+    pub heard: f32,
 }
 
 impl Scope<'_> {
@@ -108,6 +112,8 @@ pub(crate) struct Choice<'a> {
     now: Vec<Portion>,
     /// Into how many of those a flow was cut, on average.
     alike: f32,
+    /// The part of their packets that is not in a flow which was exported again.
+    unrepeated: f32,
     usual: Option<(Vec<Portion>, f32)>,
     /// The traffic in other classes that must fit under the limit too.
     outside: &'a [Portion],
@@ -125,15 +131,15 @@ impl<'a> Choice<'a> {
         let usual =
             usual.map(|all| (inside(&with_openings(all.to_vec())), all.iter().map(|it| it.amounts[0]).sum()));
         let flows = inside(now);
-        let (count, now) = (flows.len(), in_samples(flows));
+        let (count, unrepeated, now) = (flows.len(), unrepeated(&flows), in_samples(flows));
         let alike = (now.len() as f32 / count as f32).max(1.0);
-        Self { scope, bases: scope.coarse(), now, alike, usual, outside, work: 0 }
+        Self { scope, bases: scope.coarse(), now, alike, unrepeated, usual, outside, work: 0 }
     }
 
     fn search(&self, measure: Measure) -> Search {
         let usual = self.usual.as_ref().map(|(portions, packets)| (&portions[..], *packets));
         let outside = measure.sum(self.outside.iter().filter(|it| !self.scope.holds(it)));
-        Search::new(&self.now, usual, &self.bases, measure, outside)
+        Search::new(&self.now, usual, &self.bases, measure, outside, self.scope.heard)
     }
 
     /// The measure that is highest in what some matches leave, of those that are not `done`, and that load.
@@ -178,32 +184,33 @@ impl<'a> Choice<'a> {
             || self.is_few_flows()
     }
 
-    /// Matches that leave less than every limit. They add to `kept`, unless others do as well for less harm.
+    /// Matches that leave less than every limit. They hit all that `kept` do, since samples that have just failed are no ground
+    /// for giving anything up.
     pub(crate) fn stop(&mut self, kept: &[Selector], need: Need) -> Vec<Selector> {
         if self.is_shapeless() {
             return self.bases.clone();
         }
         // The matches that complete an answer may need room too.
-        let tries = [(kept.to_vec(), MOST), (self.unexplained(kept), MOST - 2)];
-        let found = tries.into_iter().enumerate().find_map(|(nth, (start, most))| {
-            let matches = self.under_every_limit(start, most, need);
-            self.complete(matches).filter(|matches| nth == 0 || self.may_replace(kept, matches))
+        let found = [MOST, MOST - 2].into_iter().find_map(|most| {
+            let matches = self.under_every_limit(kept, most, need);
+            self.complete(matches)
         });
         found.unwrap_or_else(|| self.bases.clone())
     }
 
-    fn under_every_limit(&mut self, mut matches: Vec<Selector>, most: usize, need: Need) -> Vec<Selector> {
-        let mut done = Vec::new();
+    fn under_every_limit(&mut self, kept: &[Selector], most: usize, need: Need) -> Vec<Selector> {
+        let (mut done, mut matches) = (Vec::new(), kept.to_vec());
         while let Some((measure, _)) =
             self.tightest(&matches, &done).filter(|it| done.is_empty() || it.1 > 0.9)
         {
             let mut search = self.search(measure);
+            search.kept = kept.to_vec();
             let mut wider = search.choose(&matches, most, need);
             let is_dear = search.harm(&wider) > search.harm(&matches) + 0.01 || wider.len() > CROWDED;
-            if done.is_empty() && !matches.is_empty() && is_dear {
-                let afresh = search.choose(&self.unexplained(&matches), most, need);
-                let afresh = Some(afresh).filter(|afresh| self.may_replace(&matches, afresh));
-                wider = search.best([wider].into_iter().chain(afresh), need);
+            if is_dear && matches.len() > MOST / 2 {
+                let other = search.choose(&self.joined(matches, &search), most, need);
+                wider =
+                    search.best([other].into_iter().chain(Some(wider).filter(|it| it.len() <= most)), need);
             }
             (matches, self.work) = (wider, self.work + search.work);
             done.push(measure);
@@ -211,7 +218,23 @@ impl<'a> Choice<'a> {
         matches
     }
 
-    /// Adds the matches that cost the service next to nothing, or plainly less than the leak is worth. Fewer may then do as well.
+    /// Makes room in a rule and lets nothing through. Each time, the two matches become one for which that costs the service least.
+    fn joined(&self, mut matches: Vec<Selector>, search: &Search) -> Vec<Selector> {
+        while matches.len() > MOST / 2 {
+            let around = matches.iter().tuple_combinations().filter_map(|(one, other)| one.around(*other));
+            let each = around.filter(|it| is_held(*it, &self.bases)).map(|both| {
+                let fewer = matches.iter().copied().filter(|it| !both.holds(*it)).chain([both]).collect_vec();
+                (search.harm(&fewer) + 0.005 * f32::from(self.bases.contains(&both)), fewer)
+            });
+            let best = each.filter(|(_, it)| fits(it)).min_by(|one, other| one.0.total_cmp(&other.0));
+            let is_cheap = |harm: f32| matches.len() >= MOST - 1 || harm <= search.harm(&matches) + 0.004;
+            let Some((_, fewer)) = best.filter(|(harm, _)| is_cheap(*harm)) else { break };
+            matches = fewer;
+        }
+        matches
+    }
+
+    /// Adds the matches that cost the service next to nothing, or plainly less than the leak is worth.
     pub(crate) fn add_cheap(&mut self, kept: &[Selector]) -> Option<Vec<Selector>> {
         let mut search = self.search(self.tightest(kept, &[])?.0);
         let mut matches = search.extend(kept, MOST, PRICES[1]);
@@ -222,14 +245,6 @@ impl<'a> Choice<'a> {
                 matches = wider;
             }
         }
-        if !kept.is_empty() && (matches != kept || kept.len() == MOST) && matches.len() > CROWDED / 2 {
-            let afresh = search.extend(&self.unexplained(kept), MOST, PRICES[1]);
-            let does_as_well = search.leak(&afresh) <= search.leak(&matches) + 0.01
-                && search.harm(&afresh) <= search.harm(&matches) + 0.005;
-            if afresh.len() < matches.len() && does_as_well && self.may_replace(kept, &afresh) {
-                matches = self.complete(afresh).unwrap_or(matches);
-            }
-        }
         self.work += search.work;
         Some(self.with_companions(matches)).filter(|matches| fits(matches))
     }
@@ -237,7 +252,7 @@ impl<'a> Choice<'a> {
     fn may_replace(&self, old: &[Selector], new: &[Selector]) -> bool {
         old.iter().all(|it| is_held(*it, new))
             || Measure::all(self.scope.limits)
-                .all(|measure| self.search(measure).may_replace(old, new, self.alike))
+                .all(|measure| self.search(measure).may_replace(old, new, [self.alike, self.unrepeated]))
     }
 
     /// Matches that are plainly better than a rule's, and as sure to leave less than every limit.
@@ -287,7 +302,7 @@ impl<'a> Choice<'a> {
         if usual.is_some_and(|(usual, _)| load < 2.0 * measure.sum(usual)) {
             return None;
         }
-        let mut search = Search::new(&now, usual.or(Some((&[], 1.0))), &[base], measure, 0.0);
+        let mut search = Search::new(&now, usual.or(Some((&[], 1.0))), &[base], measure, 0.0, 1.0);
         let found = search.choose(&[], 1, Need::Likely).pop();
         self.work += search.work;
         found.or(Some(base))
@@ -324,6 +339,16 @@ fn in_samples(mut portions: Vec<Portion>) -> Vec<Portion> {
     }
     thin(&mut portions, MOST_CELLS, |it| it);
     portions
+}
+
+fn unrepeated(flows: &[Portion]) -> f32 {
+    let key = |it: &Portion| {
+        let Headers { protocol, src, src_port, dst_port, blend, .. } = it.shape.headers();
+        (blend != Blend::Single).then_some((protocol, src?, src_port, dst_port))
+    };
+    let counts = flows.iter().filter_map(key).counts();
+    let once = flows.iter().filter(|it| key(it).is_none_or(|key| counts[&key] == 1));
+    (once.map(|it| it.amounts[0]).sum::<f32>() / flows.iter().map(|it| it.amounts[0]).sum::<f32>()).min(1.0)
 }
 
 /// Every TCP connection began with a SYN of a common length, even if none was sampled.

@@ -1,7 +1,7 @@
 //! Stays with one flood, and keeps its rule's matches fitted to it.
 //!
 //! Edges may hide what they drop from the export. So the samples that a match was chosen on are kept, and stand for its part of
-//! the flood whenever fewer of those are seen. A match that no samples explain is never taken away.
+//! the flood whenever fewer of those are seen. But the flood may change unseen, so a match is given up only while its traffic is in the export.
 
 use floodwall_model::{ClassSet, Portion, Selector, Time, chance};
 use itertools::Itertools;
@@ -11,8 +11,9 @@ use crate::choice::{Answer, Choice, Scope, is_for, is_hit};
 use crate::ended::Course;
 use crate::leak::{self, Allowance};
 use crate::measure::Measure;
-use crate::search::{Need, UNKNOWN_USUAL};
-use crate::{Peaks, SUPPORT, Timed, Timeline, late, means, thin, vectors};
+use crate::search::{Need, UNKNOWN_USUAL, range_ends};
+use crate::steady::Ends;
+use crate::{PLAIN, Peaks, RISEN, SUPPORT, Timed, Timeline, late, means, surprise, thin, vectors, worth};
 
 /// For this long after a proof or an urgent leak, lesser leaks are mended too. Later ones may be the service changing.
 const OPEN_MS: i64 = 10_000;
@@ -20,21 +21,21 @@ const OPEN_MS: i64 = 10_000;
 const URGENT: f32 = 12.0;
 /// The least time between two changes. It triples after each that was not urgent.
 const PATIENCE_MS: i64 = 200;
+/// Matches that were only likely to stop a flood are checked this long after, while there is still time to widen them within a second.
+const CHECK_MS: i64 = 650;
 /// When a flood has got through for this long, only matches that surely stop it will do,
 const SURE_MS: i64 = 1200;
 /// and after this long and so many choices only the coarse rule, which then stays.
 const DEADLINE: (i64, u8) = (2400, 2);
 /// The matches are first chosen afresh this long after a choice, or if they are coarse for want of one.
 const REFINED_MS: [i64; 2] = [1500, 150];
-/// That is done on the traffic of at most so many seconds after the choice, since later specimens are only of what passes.
-const REFINED_ON: f32 = 2.0;
-/// Each try that comes sooner than this is followed by one after twice as long.
-const LAST_REFINED_MS: i64 = 1000;
+/// That is done on the traffic since the flood began, but of at most so many seconds.
+const REFINED_ON: f32 = 4.0;
+/// The wait between tries doubles up to this, so that the last comes while collectors still send what the rule hits.
+const LAST_REFINED_MS: i64 = 750;
 /// A proof's first samples may miss a vector. So every other class is looked at again for this long, and one that is rising
 /// for this long.
 const RISING_MS: [i64; 2] = [600, 2000];
-/// Edges hide a flood at over this load within a part of the shortest span, so it may be many times as large as it seemed.
-const LARGE: f32 = 8.0;
 /// A leak at this load is found at once, unless its records are slow to come.
 const PLAIN_LEAK: f32 = 1.5;
 /// However large the flood that is dropped, so many samples are kept of what passes.
@@ -54,15 +55,16 @@ pub struct Follower {
     peaks: Peaks,
     /// What the last choice was made on.
     seen: Vec<Portion>,
-    /// What the rule hits was still in the export at the end of that time.
-    is_in_sight: bool,
     /// The flood's classes doubled as it began. Otherwise it may have been growing all through the usual traffic.
     has_onset: bool,
+    ends: Ends,
     /// When the flood began, and the rule's first selectors with their time.
     began: Option<Time>,
     first: Option<(Box<[Selector]>, Time)>,
     proved_at: Time,
     opened_at: Time,
+    /// When the traffic of the last urgent choice began.
+    seen_from: Time,
     changed_at: Time,
     /// Since when the flood had been getting through, at the last urgent change.
     over_since: Time,
@@ -73,10 +75,13 @@ pub struct Follower {
     /// No hint of a leak is followed before this, and the wait that led to it.
     next_hint: (Time, i64),
     next_refinement: Option<(Time, i64)>,
+    /// When the last choice, which was only likely to stop the flood, must have been borne out.
+    next_check: Option<Time>,
     allowances: Vec<Allowance>,
     /// For each of those, a leaky bucket of what has passed. They were last drained at the time beside them.
     levels: (Vec<f32>, Time),
     may_leak: bool,
+    was_blind: bool,
     work: usize,
 }
 
@@ -86,21 +91,24 @@ impl Follower {
             usual: None,
             peaks,
             seen: Vec::new(),
-            is_in_sight: false,
             has_onset: true,
+            ends: Ends::default(),
             began: None,
             first: None,
             proved_at: now,
             opened_at: now,
+            seen_from: now,
             changed_at: now,
             over_since: now,
             failures: 0,
             rising: None,
             next_hint: (now, PATIENCE_MS),
             next_refinement: None,
+            next_check: None,
             allowances: Vec::new(),
             levels: (Vec::new(), now),
             may_leak: false,
+            was_blind: false,
             work: 0,
         }
     }
@@ -129,7 +137,14 @@ impl Follower {
 
     /// The same follower with nothing to do until the next proof.
     pub fn idle(self) -> Self {
-        Self { next_refinement: None, rising: None, may_leak: false, allowances: Vec::new(), ..self }
+        Self {
+            next_refinement: None,
+            next_check: None,
+            rising: None,
+            may_leak: false,
+            allowances: Vec::new(),
+            ..self
+        }
     }
 
     /// Chooses nothing afresh before some time. Returns whether such a choice is planned.
@@ -164,12 +179,12 @@ impl Follower {
                 .filter_map(|it| it.rate_in([timeline.ago[0] + JUST_BEFORE, timeline.ago[0]]));
             self.has_onset =
                 traffic.iter().copied().map(packets).sum::<f32>() >= 2.0 * before.map(packets).sum::<f32>();
+            self.ends = Ends::of(timeline);
             self.began = Some(now.plus_ms(-(timeline.ago[0] * 1000.0) as i64));
         }
         let among = if has_time { ClassSet::ALL } else { ClassSet::NONE };
         let wider = self.with_vectors(scope, among, (&traffic, timeline), now.plus_ms(-lasted_ms), now);
         self.take_in(wider, kept, &traffic);
-        self.is_in_sight = false;
         // Other classes count as they usually are, since one that has risen is about to be taken. But this proof takes none.
         let is_leak = was_known && wider.classes == scope.classes;
         self.failures = if is_leak { self.failures } else { 0 };
@@ -216,7 +231,7 @@ impl Follower {
     /// When to call [`Self::review`].
     pub fn due(&self) -> Option<Time> {
         let leak = self.may_leak.then_some(self.changed_at.plus_ms(PATIENCE_MS));
-        [leak, self.next_refinement.map(|(at, _)| at), self.rising.map(|(.., at)| at)]
+        [leak, self.next_check, self.next_refinement.map(|(at, _)| at), self.rising.map(|(.., at)| at)]
             .into_iter()
             .flatten()
             .min()
@@ -250,10 +265,11 @@ impl Follower {
     }
 
     /// Looks at the target's traffic of the last seconds, and gives the selectors that the rule should have if it has searched.
+    /// What the rule hits has gone `unsent` by the collectors for so many seconds.
     pub fn review(
         &mut self,
         (scope, selectors): (Scope<'_>, &[Selector]),
-        mut recent: Vec<Timed>,
+        (mut recent, unsent): (Vec<Timed>, f32),
         has_time: bool,
         now: Time,
     ) -> Option<Answer> {
@@ -278,26 +294,33 @@ impl Follower {
         let leak =
             std::mem::take(&mut self.may_leak).then(|| leak::find(&passed, &self.allowances)).flatten();
         let leak = leak.filter(|it| it.is_urgent || (has_time && now >= self.next_hint.0));
+        let is_checked = has_time && !leak.is_some_and(|it| it.is_urgent);
+        if self.next_check.take_if(|at| *at <= now).is_some()
+            && is_checked
+            && let Some(wider) = self.check((scope, selectors), &recent, now)
+        {
+            return Some(wider);
+        }
         let (refinement, age) = (
             self.next_refinement.take_if(|(at, _)| *at <= now),
-            now.ms_since(self.opened_at) as f32 / 1000.0,
+            now.ms_since(self.seen_from) as f32 / 1000.0,
         );
         self.next_refinement =
             self.next_refinement.or(refinement.and_then(|(_, wait)| match has_time && leak.is_none() {
-                true => (wait < LAST_REFINED_MS).then_some((now.plus_ms(2 * wait), 2 * wait)),
+                true => Some(LAST_REFINED_MS.min(2 * wait))
+                    .filter(|next| *next > wait)
+                    .map(|next| (now.plus_ms(next), next)),
                 false => Some((now.plus_ms(2 * PATIENCE_MS), wait)),
             }));
         let ago = match leak {
             Some(leak) => leak.ago,
-            None => refinement.filter(|_| has_time).map(|_| [age.max(0.2), (age - REFINED_ON).max(0.0)])?,
+            None => refinement.filter(|_| has_time).map(|_| [age.clamp(0.2, REFINED_ON), 0.0])?,
         };
         let traffic = late::rates(&recent, ago);
-        self.take_in(scope, selectors, &traffic);
-        let hit = |all: &mut dyn Iterator<Item = Portion>| {
-            all.filter(|it| !is_left(it)).map(|it| it.amounts[0]).sum::<f32>()
-        };
-        let mut lately = recent.iter().filter_map(|it| it.rate_in([ago[0].midpoint(ago[1]), ago[1]]));
-        self.is_in_sight = hit(&mut lately) >= 0.5 * hit(&mut self.seen.iter().copied());
+        let hidden = self.take_in(scope, selectors, &traffic);
+        let is_in_sight = late::goes_on(recent.iter().filter(|it| !is_left(&it.portion)), [ago[0], unsent]);
+        self.was_blind |=
+            leak.is_none() && !is_in_sight && selectors.iter().any(|it| scope.coarse().contains(it));
         let answer = match leak {
             Some(leak) if leak.is_urgent => {
                 let heaviest =
@@ -307,11 +330,19 @@ impl Follower {
             }
             _ => {
                 let usual = self.usual.as_deref();
-                let mut choice =
-                    Choice::new(self.keeping(scope, selectors), &self.seen, usual, usual.unwrap_or_default());
+                let foreign = [scope.foreign, if is_in_sight { &hidden } else { selectors }].concat();
+                let keeping = self.keeping(Scope { foreign: &foreign, ..scope }, selectors);
+                let mut choice = Choice::new(keeping, &self.seen, usual, usual.unwrap_or_default());
                 let found =
                     if leak.is_some() { choice.add_cheap(selectors) } else { choice.improve(selectors) };
                 self.work += choice.work;
+                // A change of shape in the last moments is a small part of the samples.
+                let found = found.filter(|new| {
+                    let is_freed = |it: &Timed| !is_left(&it.portion) && !is_hit(&it.portion, new);
+                    let freed =
+                        recent.iter().copied().filter(|it| leak.is_none() && is_freed(it)).collect_vec();
+                    !leak::find(&freed, &self.allowances).is_some_and(|it| it.is_urgent)
+                });
                 if leak.is_some() {
                     self.next_hint = (now.plus_ms(3 * self.next_hint.1), 3 * self.next_hint.1);
                 }
@@ -321,13 +352,47 @@ impl Follower {
         Some(answer)
     }
 
+    /// Widens some selectors if what they have left since the flood began has risen, and may be over a limit. If only one of those
+    /// holds, they are checked again.
+    fn check(
+        &mut self,
+        (scope, selectors): (Scope<'_>, &[Selector]),
+        recent: &[Timed],
+        now: Time,
+    ) -> Option<Answer> {
+        let lasted_ms = now.ms_since(self.over_since);
+        let lag = recent.iter().map(|it| it.lag).reduce(f32::min)?.max(0.0);
+        let traffic = late::rates(recent, [lasted_ms as f32 / 1000.0 + lag, lag]);
+        let whole = Selector::whole_classes(selectors.iter().copied());
+        let left = traffic.iter().filter(|it| !whole.contains(it.class) && !is_hit(it, selectors));
+        // Ranges often fit their samples by luck, and single values seldom do.
+        let needed = if range_ends(selectors) > 0.0 || self.usual.is_none() { RISEN } else { PLAIN };
+        let [mut is_in_doubt, mut is_leak] = [false; 2];
+        for Allowance { measure, expected, room, .. } in &self.allowances {
+            let load = measure.sum(left.clone());
+            let squares: f32 = left.clone().map(|it| measure.load(it).powi(2) / f32::from(worth(it))).sum();
+            let may_be_over = load + 2.0 * squares.sqrt() >= room - (1.0 - scope.heard);
+            let has_risen = surprise(load * load / squares, load, *expected) >= needed;
+            is_in_doubt |= may_be_over || has_risen;
+            is_leak |= may_be_over && has_risen;
+        }
+        self.next_check =
+            (is_in_doubt && !is_leak && lasted_ms < DEADLINE.0).then_some(now.plus_ms(CHECK_MS));
+        is_leak.then(|| {
+            self.take_in(scope, selectors, &traffic);
+            self.stop((scope, selectors), None, lasted_ms, true, now)
+        })
+    }
+
     /// Only a search on enough samples can show that a flood imitates the service, and only if the two were ever seen apart.
     fn answer(&self, selectors: Vec<Selector>, scope: Scope<'_>, was_searched: bool) -> Answer {
         let answer = Answer::new(selectors, self.usual.as_deref(), scope);
+        let is_service = self.has_onset
+            && answer.collateral.is_none_or(|share| self.ends.bear_out(&answer.selectors, share));
         Answer {
-            collateral: answer.collateral.filter(|share| self.has_onset || *share == 0),
+            collateral: answer.collateral.filter(|share| is_service || *share == 0),
             is_separable: answer.is_separable
-                || !self.has_onset
+                || !is_service
                 || !was_searched
                 || self.seen.len() < FEWEST_ALIKE,
             ..answer
@@ -339,8 +404,18 @@ impl Follower {
         std::mem::take(&mut self.work)
     }
 
+    /// Whether, since this was last asked, a coarse match has been kept because its traffic was not to be seen.
+    pub fn take_was_blind(&mut self) -> bool {
+        std::mem::take(&mut self.was_blind)
+    }
+
     pub fn usual(&self) -> Option<&[Portion]> {
         self.usual.as_deref()
+    }
+
+    /// The part of the usual traffic that some selectors hit, as far as this replica has seen that.
+    pub fn collateral(&self, selectors: &[Selector], scope: Scope<'_>) -> Option<u16> {
+        Answer::new(selectors.to_vec(), self.usual(), scope).collateral
     }
 
     /// Whether it has samples of what a selector hits.
@@ -348,14 +423,12 @@ impl Follower {
         self.seen.iter().filter(|it| is_for(it, &selector)).count() >= SUPPORT as usize
     }
 
-    /// A scope in which a rule's selectors all stay, if the size of the flood behind them is not known. Samples that show no
-    /// flood at all would make any selector look needless.
+    /// A scope in which a rule's selectors all stay if the samples show no flood at all, which would make any look needless.
     fn keeping<'a>(&self, scope: Scope<'a>, selectors: &'a [Selector]) -> Scope<'a> {
-        let is_unknown = !self.is_in_sight && Measure::all(scope.limits).any(|it| it.sum(&self.seen) > LARGE);
         let outside = self.usual.iter().flatten().filter(|it| !scope.holds(it));
         let is_unseen = Measure::highest(Measure::all(scope.limits), self.seen.iter().chain(outside))
             .is_none_or(|(_, load)| load < chance::INNOCENT_LOAD as f32);
-        Scope { foreign: if is_unknown || is_unseen { selectors } else { scope.foreign }, ..scope }
+        Scope { foreign: if is_unseen { selectors } else { scope.foreign }, ..scope }
     }
 
     fn is_open(&self, now: Time) -> bool {
@@ -393,6 +466,7 @@ impl Follower {
         now: Time,
     ) -> Answer {
         let began = now.plus_ms(-lasted_ms);
+        self.seen_from = began;
         let goes_on = !kept.is_empty() && began <= self.opened_at.plus_ms(PATIENCE_MS);
         self.over_since = if goes_on { self.over_since } else { began.max(now.plus_ms(-SURE_MS)) };
         self.failures = if goes_on { self.failures.saturating_add(1) } else { 0 };
@@ -407,22 +481,25 @@ impl Follower {
             self.failures = DEADLINE.1;
         }
         let (over_ms, usual) = (now.ms_since(self.over_since), self.usual.as_deref());
-        let mut choice =
-            Choice::new(self.keeping(scope, kept), &self.seen, usual, outside.or(usual).unwrap_or_default());
+        let mut choice = Choice::new(scope, &self.seen, usual, outside.or(usual).unwrap_or_default());
         let (is_overdue, coarse) = (over_ms >= DEADLINE.0 && self.failures >= DEADLINE.1, scope.coarse());
+        let is_sure = over_ms >= SURE_MS || (goes_on && self.next_check.is_none_or(|at| at <= now));
         let selectors = match is_overdue || !has_time || self.seen.is_empty() {
             true => coarse.clone(),
-            false => choice.stop(kept, if over_ms >= SURE_MS { Need::Sure } else { Need::Likely }),
+            false => choice.stop(kept, if is_sure { Need::Sure } else { Need::Likely }),
         };
         let wait = REFINED_MS[usize::from(selectors == coarse)];
         (self.opened_at, self.next_hint, self.work) = (now, (now, PATIENCE_MS), self.work + choice.work);
         self.next_refinement = (!is_overdue).then_some((now.plus_ms(wait), wait));
+        let check = self.next_check.filter(|_| goes_on).unwrap_or(now.plus_ms(CHECK_MS));
+        self.next_check = (!is_sure && selectors != coarse).then_some(check);
         // Matches for a flood's first samples are soon chosen again, and a diversion is not taken back.
         self.answer(selectors, scope, has_time && (is_overdue || !kept.is_empty()))
     }
 
     /// Renews what has been seen: all that passes, and each selector's traffic unless that has mostly left the export.
-    fn take_in(&mut self, scope: Scope<'_>, selectors: &[Selector], traffic: &[Portion]) {
+    /// Returns the selectors of which that is so.
+    fn take_in(&mut self, scope: Scope<'_>, selectors: &[Selector], traffic: &[Portion]) -> Vec<Selector> {
         let parts = |all: &[Portion]| {
             let mut parts = vec![Vec::new(); selectors.len() + 1];
             for portion in all.iter().filter(|it| scope.holds(it)) {
@@ -434,8 +511,11 @@ impl Follower {
         let packets = |part: &[Portion]| part.iter().map(|it| it.amounts[0]).sum::<f32>();
         let (mut seen, mut renewed) = (Vec::new(), parts(traffic));
         let mut passing = renewed.pop().unwrap_or_default();
-        for (old, new) in parts(&self.seen).into_iter().zip(renewed) {
-            let is_renewed = packets(&new) >= 0.6 * packets(&old) && 2 * new.len() >= old.len();
+        let mut hidden = Vec::new();
+        for ((old, new), selector) in parts(&self.seen).into_iter().zip(renewed).zip(selectors) {
+            let is_hidden = packets(&new) < 0.6 * packets(&old);
+            let is_renewed = !is_hidden && 2 * new.len() >= old.len();
+            hidden.extend(is_hidden.then_some(*selector));
             let mut part = if is_renewed { new } else { old };
             thin(&mut part, (MOST_CELLS - passing.len().min(PASSING)) / selectors.len(), |it| it);
             seen.append(&mut part);
@@ -444,12 +524,16 @@ impl Follower {
         seen.append(&mut passing);
         seen.shrink_to_fit();
         self.seen = seen;
+        hidden
     }
 
     /// Works out what may get past some selectors.
     fn allow(&mut self, scope: Scope<'_>, selectors: &[Selector], now: Time) {
         let (usual, is_open) = (self.usual.as_deref().unwrap_or_default(), self.is_open(now));
         let left = usual.iter().filter(|it| scope.holds(it) && !is_hit(it, selectors)).collect_vec();
+        // What a choice has missed has been passing ever since, so a later second by itself is only one of luck's many tries.
+        let lasting =
+            if is_open { (now.ms_since(self.opened_at) as f32 / 2000.0).clamp(1.0, 3.0) } else { 1.0 };
         let each = Measure::all(scope.limits).map(|measure| {
             let room = (1.0 - measure.sum(usual.iter().filter(|it| !scope.holds(it)))).max(0.1);
             let (load, mean) =
@@ -466,7 +550,7 @@ impl Follower {
                     (room, chance::THRESHOLD as f32),
                 ),
             };
-            Allowance { measure, expected, hint, urgent, room }
+            Allowance { measure, expected, hint, urgent, room, lasting }
         });
         self.allowances = each.collect();
         self.levels.0.resize(self.allowances.len(), 0.0);

@@ -3,10 +3,12 @@
 use floodwall_model::Portion;
 use itertools::Itertools;
 
-use crate::Timed;
+use crate::{RISEN, Timed};
 
 /// No rate is taken over fewer seconds.
 const SHORTEST: f32 = 0.2;
+/// A sample may be on its way from its collector for so many seconds.
+const TICK: f32 = 0.05;
 
 /// The traffic of a span, in amounts a second. Each sample's rate is taken over the part of the span from which one as late
 /// could have arrived. But the sum is never raised over that of the part which all have reported, so traffic that has moved from a
@@ -20,6 +22,13 @@ pub(crate) fn rates(traffic: &[Timed], ago @ [start, end]: [f32; 2]) -> Vec<Port
     let most: f32 = inside.iter().map(|(it, to)| it.amounts[0] * missing(*to)).sum();
     let part = if most > 0.0 { ((packets(by_all) - packets(ago)) / most).clamp(0.0, 1.0) } else { 0.0 };
     inside.into_iter().map(|(it, to)| it.times(1.0 + part * missing(to))).collect()
+}
+
+/// Whether some traffic went on arriving to the end of a span, as far as chance and its routers' caches let that be seen.
+pub(crate) fn goes_on<'a>(traffic: impl Iterator<Item = &'a Timed>, [start, end]: [f32; 2]) -> bool {
+    let overdue = |it: &Timed| it.ago[1] - it.lag - (it.ago[0] - it.ago[1]).max(TICK) - end;
+    let all = traffic.filter(|it| it.ago[1] < start).map(overdue).collect_vec();
+    all.iter().any(|silence| silence * all.len() as f32 / start < RISEN)
 }
 
 #[cfg(test)]

@@ -29,6 +29,8 @@ pub(crate) struct Allowance {
     pub(crate) urgent: (f32, f32),
     /// This is the limit, less what other classes usually take of it.
     pub(crate) room: f32,
+    /// A span of so many seconds needs less evidence that it is over that.
+    pub(crate) lasting: f32,
 }
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -50,7 +52,7 @@ pub(crate) fn find(passed: &[Timed], allowances: &[Allowance]) -> Option<Leak> {
 
 /// The same for the spans that ended from `second` to one more ago.
 fn ending_in(second: f32, passed: &[Timed], allowance: &Allowance) -> Option<Leak> {
-    let Allowance { measure, expected, hint, urgent, room } = *allowance;
+    let Allowance { measure, expected, hint, urgent, room, lasting } = *allowance;
     let bin = |ago: f32| (ago - second) * BINS_PER_SECOND as f32;
     // Short traffic goes in bins, the newest first: its load and its squares. Longer flows are weighed span by span.
     let (mut bins, mut is_end, mut long) = ([[0.0; 2]; BINS], [false; BINS_PER_SECOND], Vec::new());
@@ -84,7 +86,7 @@ fn ending_in(second: f32, passed: &[Timed], allowance: &Allowance) -> Option<Lea
         }
         let evidence = surprise(samples, rate, expected);
         let plain = surprise(samples, rate, expected.max(DOUBTED_USUAL * room));
-        let is_lasting = seconds >= 1.0 && rate > room && plain >= 0.75 * urgent.1;
+        let is_lasting = seconds >= lasting && rate > room && plain >= 0.75 * urgent.1;
         let is_urgent = (rate > urgent.0 && plain >= urgent.1) || is_lasting;
         let ago = [end + length, end].map(|bin| second + bin as f32 / BINS_PER_SECOND as f32);
         let leak =

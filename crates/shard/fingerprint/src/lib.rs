@@ -17,6 +17,7 @@ mod means;
 mod measure;
 pub mod pulse;
 mod search;
+mod steady;
 mod terms;
 mod thin;
 mod vectors;

@@ -46,11 +46,15 @@ pub(crate) struct Search {
     bases: Vec<Base>,
     /// The load of other classes, which no match here can take out.
     outside: f32,
+    /// As [`Scope::heard`](crate::Scope::heard).
+    heard: f32,
     rise: f32,
     /// The load that counts as the whole flood. A hundredth of a large one still matters.
     scale: f32,
     /// The mean load of a sample now, and before.
     means: [f32; 2],
+    /// The rule's matches, which were not fitted to these samples.
+    pub(crate) kept: Vec<Selector>,
     /// How many matches have been tried.
     pub(crate) work: usize,
 }
@@ -58,6 +62,11 @@ pub(crate) struct Search {
 /// The share of the usual traffic that it is worth dropping to stop such a share of a flood.
 pub(crate) fn cost_of_leak(leak: f32) -> f32 {
     1.5 * (leak - 0.04).max(0.0)
+}
+
+pub(crate) fn range_ends(matches: &[Selector]) -> f32 {
+    let ranges = matches.iter().flat_map(|it| [it.src_port, it.dst_port, it.length]).flatten();
+    2.0 * ranges.filter(|(first, last)| first < last).count() as f32
 }
 
 /// Each term is a way out for the flood. So only a match's last one may stay though it spares no traffic that was seen.
@@ -86,6 +95,7 @@ impl Search {
         bases: &[Selector],
         measure: Measure,
         outside: f32,
+        heard: f32,
     ) -> Self {
         let (before, packets) = usual.unwrap_or_default();
         let harm = |it: &Portion| {
@@ -105,6 +115,8 @@ impl Search {
             is_usual_known: usual.is_some(),
             harms: Weights::new(before.iter().map(harm)),
             outside,
+            heard,
+            kept: Vec::new(),
             rise,
             scale: rise.min(5.0),
             means: [mean(now), mean(before).max(0.002)],
@@ -240,8 +252,21 @@ impl Search {
     fn likely_left(&self, matches: &[Selector]) -> f32 {
         let [now, usual] = self.left_by(matches);
         let (load, at_most) = (self.now.loads.sum(now), self.usual_at_most(usual));
-        let is_usual = self.is_usual_known && surprise(now.count() as f32, load, at_most) < RISEN + 1.0;
-        if is_usual { load.min(at_most) } else { load }
+        if self.is_usual([now, usual]) { load.min(at_most) } else { load }
+    }
+
+    fn is_usual(&self, [now, usual]: [Bits; 2]) -> bool {
+        let evidence = surprise(now.count() as f32, self.now.loads.sum(now), self.usual_at_most(usual));
+        self.is_usual_known && evidence < RISEN + 1.0
+    }
+
+    /// The part of the limit that some matches may leave. If that has risen, the collectors that are not heard have more of it.
+    fn room(&self, matches: &[Selector]) -> f32 {
+        if self.heard < 1.0 && self.is_usual_known && !self.is_usual(self.left_by(matches)) {
+            self.heard
+        } else {
+            1.0
+        }
     }
 
     fn left_by(&self, matches: &[Selector]) -> [Bits; 2] {
@@ -270,13 +295,29 @@ impl Search {
         self.leaves_little(self.left_by(matches))
     }
 
-    /// The load that some matches leave. To be sure, it counts two errors more, and three samples that were never drawn.
+    /// The load that some matches leave. To be sure, it counts two errors more, and the samples that new matches may have been
+    /// fitted around: three that were never drawn, and one for each end of a range.
     fn most_left(&self, matches: &[Selector], need: Need) -> f32 {
-        let left = self.now.left_by(matches);
-        let (load, is_fine) = (self.now.loads.sum(left), matches.iter().any(|it| !self.is_base(it)));
-        let doubt =
-            2.0 * load / (left.count().max(1) as f32).sqrt() + 3.0 * self.means[0] * f32::from(is_fine);
-        self.outside + if need == Need::Sure { load + doubt } else { self.likely_left(matches) }
+        let left = match need {
+            Need::Likely => self.likely_left(matches),
+            Need::Sure => {
+                let (left, open) = (self.now.left_by(matches), self.now.left_by(&self.kept));
+                let (load, sample) =
+                    (self.now.loads.sum(left), self.now.loads.sum(open) / open.count().max(1) as f32);
+                let new = matches
+                    .iter()
+                    .copied()
+                    .filter(|it| !self.is_base(it) && !self.kept.contains(it))
+                    .collect_vec();
+                let (ends, most) =
+                    (range_ends(&new), load + 2.0 * load / (left.count().max(1) as f32).sqrt());
+                // Single values leave no edge of a flood, so what has not risen beside them is the service.
+                let is_service = ends == 0.0 && self.kept.is_empty() && self.is_usual(self.left_by(matches));
+                let unseen = if new.is_empty() { 0.0 } else { 3.0 + ends };
+                sample * unseen + if is_service { self.likely_left(matches) } else { most }
+            }
+        };
+        (self.outside + left) / self.room(matches)
     }
 
     pub(crate) fn stops(&self, matches: &[Selector], need: Need) -> bool {
@@ -285,13 +326,19 @@ impl Search {
 
     /// Whether some matches surely stop the flood that others have been stopping. Where they do not hold those, samples that were
     /// never drawn may have been, and in a large flood each of those is more than the limit. So many are `alike`, as parts of one flow.
-    pub(crate) fn may_replace(&self, old: &[Selector], new: &[Selector], alike: f32) -> bool {
+    /// Only the `unrepeated` part of the traffic stands for more flows than were seen.
+    pub(crate) fn may_replace(
+        &self,
+        old: &[Selector],
+        new: &[Selector],
+        [alike, unrepeated]: [f32; 2],
+    ) -> bool {
         let given_up = old.iter().copied().filter(|old| !new.iter().any(|it| it.holds(*old))).collect_vec();
         let hit = self.now.all.without(self.now.left_by(&given_up));
         let (left, sample) = (self.now.left_by(new), self.now.loads.sum(hit) / hit.count().max(1) as f32);
         let lost = (hit & left).count() as f32;
-        let doubt = sample * alike * ((3 + new.len()) as f32 + 2.0 * (lost / alike).sqrt());
-        given_up.is_empty() || self.outside + self.now.loads.sum(left) + doubt < 1.0
+        let doubt = sample * alike * ((3 + new.len()) as f32 * unrepeated + 2.0 * (lost / alike).sqrt());
+        given_up.is_empty() || self.outside + self.now.loads.sum(left) + doubt < self.room(new)
     }
 
     fn is_base(&self, selector: &Selector) -> bool {
@@ -324,8 +371,7 @@ impl Search {
 
     /// The load that some matches miss beyond what the samples show. That is about one sample for each end of a fitted range.
     fn unseen(&self, matches: &[Selector]) -> f32 {
-        let ranges = matches.iter().flat_map(|it| [it.src_port, it.dst_port, it.length]).flatten();
-        2.0 * self.means[0] * ranges.filter(|(first, last)| first < last).count() as f32
+        self.means[0] * range_ends(matches)
     }
 
     /// Whether their ranges may only by luck seem to stop the flood.

@@ -23,6 +23,8 @@ const AT_THE_LIMIT: &str = "busy web: a mimic behind resets";
 struct Played {
     flood: Flood,
     score: Score,
+    /// The flood's age at its first filter.
+    first_ms: i64,
     /// Its filters, for people.
     story: String,
 }
@@ -37,6 +39,11 @@ impl Played {
 
     fn is_at_the_limit(&self) -> bool {
         self.flood.name.as_deref() == Some(AT_THE_LIMIT)
+    }
+
+    /// Whether it was over its limit for about a second more than its first filter took.
+    fn is_late(&self) -> bool {
+        self.score.leaks.iter().any(|leak| leak.to_ms - leak.from_ms > self.first_ms + 950)
     }
 
     fn excess(&self) -> f64 {
@@ -117,6 +124,7 @@ fn play_with(script: &Script, mut disturb: impl FnMut(&mut Cluster, Time)) -> Ve
         Played {
             flood: flood.clone(),
             score: flood.score(&history, flood.duration_ms),
+            first_ms: history.first().map_or(0, |(age_ms, _)| *age_ms),
             story: story.collect(),
         }
     });
@@ -176,6 +184,16 @@ fn every_filter_stops_its_flood_and_spares_its_service() {
     let mut blocks_ms = Vec::from_iter(all.iter().map(|(_, it)| it.score.leaks[0].to_ms));
     blocks_ms.sort_unstable();
     assert!(blocks_ms[blocks_ms.len() / 2] <= 600, "{blocks_ms:?}");
+}
+
+#[test]
+#[should_panic(expected = "of the service")]
+fn known_issue_a_mimic_that_leaves_its_target_just_under_the_limit_costs_the_service_little() {
+    let busy = scenarios().into_iter().find(|it| it.ends_with("busy.toml")).unwrap();
+    for seed in 1..3 {
+        let played = play(&script(&busy, seed)).into_iter().find(Played::is_at_the_limit).unwrap();
+        assert!(played.misses().is_empty(), "{:?}{}", played.misses(), played.story);
+    }
 }
 
 #[test]
@@ -277,4 +295,104 @@ fn table() {
         );
     }
     println!("mean excess {:.3}", mean(all.iter(), Played::excess));
+}
+
+/// Sixty floods on services, of one vector, of two in turn and of three together.
+fn drawn_pairs(worth: u32, export_dropped: bool, seed: u64) -> Script {
+    use rand::seq::SliceRandom;
+    let mut rng = StdRng::seed_from_u64(seed);
+    let mut text = format!(
+        "seconds = 27
+        network = {{ customers = 80, addresses = 4000, host_pps = [{worth}000] }}
+        routers = {{ count = 3, records_per_second = 300, formats = ['ipfix'], sampling = [1000], export_dropped = {export_dropped} }}"
+    );
+    for nth in 0..60 {
+        let mut vectors = ["one_length", "any_length", "any_port", "botnet", "mimic", "ntp", "syn"];
+        vectors.shuffle(&mut rng);
+        text += &format!(
+            "
+            [[flood]]
+            start = 13
+            start_within = 8
+            seconds = {}
+            times_limit = {}
+            own_least = 0.1
+            own_most = 0.4
+            services = ['web', 'quic', 'game', 'dns', 'voip', 'broadband']
+            vectors = {:?}
+            vector_use = '{}'",
+            3 + nth % 4,
+            [2, 6][nth / 30],
+            &vectors[..=nth % 3],
+            if nth % 3 == 2 { "together" } else { "in_turn" },
+        );
+    }
+    script_of(&text, seed)
+}
+
+/// The filters of each flood at a worth of 20 that was still over its limit about a second after its first.
+fn slowly_widened(seeds: std::ops::Range<u64>) -> Vec<String> {
+    let all = seeds.flat_map(|seed| play(&drawn_pairs(20, true, seed)));
+    all.filter(|it| it.score.leaks[0].to_ms > it.first_ms + 950).map(|it| it.story).collect()
+}
+
+#[test]
+fn first_matches_that_fit_a_few_samples_by_luck_are_widened_within_a_second() {
+    assert_eq!(slowly_widened(1..3), [""; 0]);
+}
+
+/// One flood's matches leave the limit, and for two seconds its samples show 0.6 times that.
+#[test]
+#[should_panic(expected = "udp src-port 8192-65535 length 256-1151")]
+fn known_issue_a_leak_whose_samples_understate_it_is_stopped_within_a_second() {
+    assert_eq!(slowly_widened(3..4), [""; 0]);
+}
+
+fn play_without_a_collector(script: &Script) -> Vec<Played> {
+    let mut is_running = true;
+    play_with(script, |cluster, now| {
+        if now > script.routers_start.plus_ms(3000) && std::mem::take(&mut is_running) {
+            cluster.set_running(&"collector-0".into(), false);
+        }
+    })
+}
+
+#[test]
+fn a_flood_that_partly_imitates_its_service_is_stopped_while_a_collector_is_away() {
+    let text = "seconds = 24
+        network = { customers = 40, addresses = 2000, host_pps = [100000] }
+        routers = { count = 3, records_per_second = 300, formats = ['ipfix'], sampling = [1000] }
+        [[flood]]
+        count = 30
+        start = 14
+        start_within = 4
+        seconds = 5
+        times_limit = 3
+        own_least = 0.1
+        own_most = 0.4
+        services = ['web', 'quic', 'game', 'voip']
+        vectors = ['one_length', 'mimic', 'ntp']
+        vector_use = 'together'";
+    for Played { score, story, .. } in play_without_a_collector(&script_of(text, 1)) {
+        assert!(score.leaks.iter().all(|leak| leak.to_ms <= 3000), "{:?}{story}", score.leaks);
+    }
+}
+
+/// `journal/matches-that-leak.md` has its figures.
+#[test]
+#[ignore = "a measurement"]
+fn table_of_drawn_pairs() {
+    let is_relapse = |it: &Played| it.score.leaks.iter().any(|it| it.is_relapse);
+    for case @ (worth, exports_drops, is_away) in
+        [(20, true, false), (100, true, false), (100, false, false), (100, true, true)]
+    {
+        let play = if is_away { play_without_a_collector } else { play };
+        let each =
+            |seed| play(&drawn_pairs(worth, exports_drops, seed)).into_iter().map(move |it| (seed, it));
+        let all = Vec::from_iter((1..5).flat_map(each));
+        let [late, relapses] =
+            [Played::is_late, is_relapse].map(|is| all.iter().filter(|it| is(&it.1)).count());
+        let collateral = 100.0 * mean(all.iter(), |it| it.score.collateral);
+        println!("| {case:?} | {late} of {} | {relapses} | {collateral:.1} |", all.len());
+    }
 }

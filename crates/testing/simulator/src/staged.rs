@@ -168,7 +168,18 @@ fn a_carpet_is_blocked_after_most_nodes_restart_together_whatever_the_edges_disk
 /// A flood at six times its limit begins in second 73, and a third of it imitates the service. Half of it comes through
 /// a router that is 0.7 s late.
 #[test]
-#[should_panic(expected = "P1: a lasting flood is blocked within 1 s of its proof")]
-fn known_issue_a_mimic_whose_samples_understate_it_is_stopped_in_time() {
+fn a_mimic_whose_samples_understate_it_is_stopped_in_time() {
     assert_holds(5_034_000_041, &[]);
+}
+
+/// There are five controllers. One is down, and another restarts without the plan that added a shard.
+#[test]
+#[should_panic(expected = "has yet to learn of shard")]
+fn known_issue_a_controller_on_an_old_disk_serves_saved_minutes() {
+    let faults = [
+        (51.0, 52.0, Fault::Reload { add_shard: true }),
+        (60.0, 95.0, crash("controller-0", Disk::Intact)),
+        (64.5, 65.0, crash("controller-4", Disk::OldCopy)),
+    ];
+    assert_holds(500_085, &faults);
 }

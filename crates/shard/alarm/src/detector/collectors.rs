@@ -52,7 +52,7 @@ impl AlarmStream {
         }
     }
 
-    fn is_present(&self, now: Time) -> bool {
+    pub(super) fn is_present(&self, now: Time) -> bool {
         !self.is_lost && now.ms_since(self.heard_at) <= PRESENT_MS
     }
 }

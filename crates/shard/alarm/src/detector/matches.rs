@@ -23,7 +23,7 @@ use super::track::{Case, Test};
 use super::tree::wider;
 use super::{Detector, WORK_PER_POLL};
 use crate::SECOND;
-use crate::ruling::Ruling;
+use crate::ruling::{Ruling, UNSETTLED};
 
 /// The matches that may be tried in a second, which take about a quarter of a core, and at once.
 const WORK: (f32, f32) = (8e6, 2e6);
@@ -47,6 +47,10 @@ const REPEAT: (i64, u32) = (250, 3);
 const SPECIMENS_MS: i64 = 100;
 /// For this long after a proof, a collector's first description still adds to the usual traffic.
 const USUAL_OPEN_MS: i64 = 3000;
+/// A rule's collateral is sent again once it proves to be this much more, which is a tenth of the usual traffic.
+const UNDERSTATED: u16 = Fingerprint::WHOLE_SHARE / 10;
+/// Once collectors have stopped sending what a rule hits, a description shows that for this long, and so many are asked for.
+const DESCRIBED: (i64, u8) = (600, 3);
 
 /// A proof that has yet to get its fingerprint.
 pub(super) struct Unfitted {
@@ -86,6 +90,8 @@ pub(super) struct Fitting {
     has_more_usual: bool,
     not_before: Time,
     sighting: Sighting,
+    /// How often a coarse match has been kept for want of a new description.
+    blind_tries: u8,
     /// When it is planned to be reviewed.
     due: Option<Time>,
 }
@@ -104,6 +110,7 @@ impl Fitting {
             has_more_usual,
             not_before: first.1,
             sighting: Sighting::Current,
+            blind_tries: 0,
             first,
             due,
         }
@@ -133,21 +140,35 @@ impl Fitting {
         }
     }
 
+    /// An answer's collateral, if it is known. A collector that is not heard may carry another service. And this replica may never
+    /// have seen the service's packets that foreign selectors drop, so it can only add to the figure that came with those.
+    fn collateral(&self, answer: &Answer, scope: Scope<'_>) -> Option<u16> {
+        let own = answer.collateral.filter(|_| scope.heard >= 1.0)?;
+        if self.foreign.is_empty() {
+            return Some(own);
+        }
+        let before = self.follower.as_ref()?.collateral(&self.fingerprint.selectors, scope)?;
+        let [own, before, given] = [own, before, self.fingerprint.collateral?.max(before)]
+            .map(|hit| f32::from(Fingerprint::WHOLE_SHARE.saturating_sub(hit)));
+        Some(
+            Fingerprint::WHOLE_SHARE
+                - (own * if given < before { given / before } else { 1.0 }).round() as u16,
+        )
+    }
+
     /// Takes an answer as the next generation, unless it is this one.
     fn advance(&mut self, answer: Answer, scope: Scope<'_>, now: Time) {
+        let answer = Answer { collateral: self.collateral(&answer, scope), ..answer };
         self.given_back = (self.given_back | scope.classes).without(answer.classes);
         self.added = (self.added | answer.classes.without(scope.classes)).without(self.given_back);
-        let (Fingerprint { generation, selectors, is_separable, .. }, scope) =
+        let (Fingerprint { generation, selectors, is_separable, collateral, .. }, scope) =
             (&*self.fingerprint, Scope { classes: answer.classes, ..scope });
         let is_same = answer.selectors.len() == selectors.len()
             && selectors.iter().all(|it| answer.selectors.contains(it));
-        let is_new = *generation == 0 || !is_same || (*is_separable && !answer.is_separable);
+        let was_low = collateral.zip(answer.collateral).is_some_and(|(was, is)| is > was + UNDERSTATED);
+        let is_new = *generation == 0 || !is_same || was_low || (*is_separable && !answer.is_separable);
         if is_new {
             let mut next = answer.into_fingerprint(&self.fingerprint);
-            if next.only_adds && !scope.foreign.is_empty() {
-                // This replica may never have seen the service's packets that those drop.
-                next.collateral = next.collateral.and(next.collateral.max(self.fingerprint.collateral));
-            }
             if next.selectors.len() > Fingerprint::MOST_SELECTORS {
                 (next.selectors, next.collateral) = (Fingerprint::coarse(0, scope.classes).selectors, None);
             }
@@ -271,7 +292,7 @@ impl Detector {
                     Fitting::new(unchosen(), classes, (present - SECOND..present, now)).into()
                 });
                 if let Some(follower) = &mut fitting.follower {
-                    let scope = Scope { classes, limits: &limits, foreign: &[] };
+                    let scope = Scope { classes, limits: &limits, foreign: &[], heard: 1.0 };
                     match fitting.fingerprint.selectors == theirs.selectors {
                         true => follower.handle_scope(scope, &theirs.selectors),
                         false => follower.handle_change(scope, &theirs.selectors, now),
@@ -305,8 +326,10 @@ impl Detector {
                 && let Some(row) = self.plan.customers.row_around(*target)
             {
                 let limits = &Test::Chosen.limits(row, *target);
-                follower
-                    .handle_scope(Scope { classes: *classes, limits, foreign: &[] }, &fingerprint.selectors);
+                follower.handle_scope(
+                    Scope { classes: *classes, limits, foreign: &[], heard: 1.0 },
+                    &fingerprint.selectors,
+                );
             }
         }
     }
@@ -426,7 +449,7 @@ impl Detector {
         own.iter_mut().for_each(|it| it.given_back = it.given_back.without(proved));
         let classes = self.flood_classes(target, own.as_deref());
         let foreign = own.as_ref().map(|it| it.indispensable(self.has_whole_present())).unwrap_or_default();
-        let scope = Scope { classes, limits: &limits, foreign: &foreign };
+        let scope = Scope { classes, limits: &limits, foreign: &foreign, heard: self.part_heard(target) };
         let mut fitting =
             own.unwrap_or_else(|| Fitting::new(unchosen(), classes, (span.clone(), now)).into());
         let (has_time, kept) = (self.reviews.has_time(), fitting.fingerprint.clone());
@@ -456,7 +479,9 @@ impl Detector {
     ) -> Answer {
         let (now, view) = (self.now, self.own_specimens(target));
         let judged = self.last_stretch(span.start.max(span.end - LONGEST_SPAN)..span.end);
-        let traffic = view.iter().flat_map(|it| it.during(&judged)).collect_vec();
+        let filled = view.as_ref().map_or(0..0, |it| it.filled(&judged));
+        let traffic = view.iter().flat_map(|it| it.during(&filled)).collect_vec();
+        let arrived = view.as_ref().map_or(1.0, |it| it.part_arrived(&filled));
         let timeline = Timeline {
             traffic: &view.as_ref().map(|it| it.timed()).unwrap_or_default(),
             ago: [judged.start, judged.end].map(|slice| seconds(self.slice(now) + 1 - slice) as f32),
@@ -472,7 +497,7 @@ impl Detector {
             .into_iter()
             .for_each(|usual| follower.set_usual(usual, scope, fitting.fingerprint.collateral_share()));
         let answer = follower.handle_proof(
-            (scope, kept),
+            (Scope { heard: scope.heard * arrived, ..scope }, kept),
             (traffic, span.len() as i64 * SLICE_MS),
             timeline,
             has_time,
@@ -519,18 +544,20 @@ impl Detector {
         let (is_whole, later) = (self.has_whole_present(), now.plus_ms(PAUSE_MS[1]));
         if !is_whole && fitting.follower.as_mut().is_some_and(|it| it.put_off_refinement(later)) {
             fitting.sighting = Sighting::Outdated;
-        } else if is_whole && fitting.sighting == Sighting::Outdated {
+        } else if is_whole && fitting.sighting == Sighting::Outdated && self.reviews.has_time_to_spare() {
             self.ask_for_description(target);
             fitting.sighting = Sighting::Asked;
         }
         let is_asked = fitting.sighting == Sighting::Asked;
         let (foreign, before) = (fitting.indispensable(is_whole && !is_asked), fitting.fingerprint.clone());
-        let scope = Scope { classes, limits: &limits, foreign: &foreign };
+        let scope = Scope { classes, limits: &limits, foreign: &foreign, heard: self.part_heard(target) };
         let is_ruled = self.tree.fine.contains_key(&target);
         let may_leak =
             fitting.follower.as_ref().map_or(before.selectors != scope.coarse(), Follower::may_leak);
         let is_due = fitting.follower.as_ref().map_or(is_ruled, |it| it.due().is_some_and(|due| due <= now));
-        let waits = !self.reviews.has_time_to_spare()
+        // A coarse rule drops the service, and its flood is soon no longer described.
+        let is_pressing = fitting.follower.is_some() && !is_asked && before.selectors == scope.coarse();
+        let waits = !(self.reviews.has_time_to_spare() || (is_pressing && self.reviews.has_time()))
             || ((fitting.follower.is_none() || is_asked) && self.awaits_description(target));
         if is_due && !may_leak && waits {
             let wait_ms = PAUSE_MS[1].max((self.reviews.coming.len() / PUT_OFF_PER_MS) as i64);
@@ -560,7 +587,17 @@ impl Detector {
             let committed =
                 self.tree.fine.get(&target).filter(|_| drops && has_time && fitting.repeat.is_none());
             let narrower = committed.and_then(|(_, at)| follower.give_back(rule, &recent, [*at, now]));
-            let answer = narrower.or_else(|| follower.review(rule, recent, has_time, now));
+            let is_settled = self
+                .tree
+                .fine
+                .get(&target)
+                .is_some_and(|(_, at)| now.ms_since(*at) >= UNSETTLED.as_millis() as i64);
+            let unsent_ms = self.described.get(&target).map(|it| now.ms_since(it.described_at));
+            let unsent = unsent_ms.filter(|ms| is_settled && *ms <= DESCRIBED.0).unwrap_or(0) as f32 / 1000.0;
+            let answer = narrower.or_else(|| follower.review(rule, (recent, unsent), has_time, now));
+            if follower.take_was_blind() && is_settled && fitting.blind_tries < DESCRIBED.1 {
+                (fitting.sighting, fitting.blind_tries) = (Sighting::Outdated, fitting.blind_tries + 1);
+            }
             self.reviews.debt.0 += follower.take_work() as f32;
             answer.into_iter().for_each(|answer| fitting.advance(answer, scope, now));
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use floodwall_model::{Portion, Time, Volume};
+use floodwall_model::{Portion, Role, Time, Volume};
 use floodwall_wire::alarm::Description;
 use floodwall_wire::dual::Source;
 use ipnet::IpNet;
@@ -85,6 +85,16 @@ impl Detector {
         !self.is_in_haste()
             && self.undivided_ms() >= UNDIVIDED_MS
             && self.collectors.hole_end(Slice::MAX) < self.slice(self.now) - PRESENT
+    }
+
+    /// The part of the collectors whose traffic to a target arrives, if need be as a second copy.
+    pub(super) fn part_heard(&self, target: IpNet) -> f32 {
+        let (described, present) = (self.described.get(&target), self.slice(self.now));
+        let heard = (0..).zip(self.collectors.each()).filter(|(id, stream)| {
+            (stream.is_present(self.now) && !described.is_some_and(|it| it.summary.may_be_deaf(*id, present)))
+                || self.tree.copies.has_any_at(*id)
+        });
+        (heard.count().max(1) as f32 / self.plan.with_role(Role::Collector).count() as f32).min(1.0)
     }
 
     /// Lets go of the summaries that nothing needs, and of the matches of floods that are over.

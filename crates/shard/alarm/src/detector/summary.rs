@@ -145,6 +145,13 @@ impl Summary {
         self.known_from.get(usize::from(collector)).is_some_and(Option::is_some)
     }
 
+    /// Whether a collector may lack the target's traffic, having started so lately that it may still be waiting for templates.
+    pub(super) fn may_be_deaf(&self, collector: CollectorId, present: Slice) -> bool {
+        let from = self.known_from.get(usize::from(collector)).copied().flatten();
+        from.is_some_and(|from| present - from < STARTED.0)
+            && self.specimens.iter().all(|it| it.collector != collector)
+    }
+
     /// Those that `counts` picks.
     pub(super) fn view(&self, present: Slice, counts: impl Fn(&Specimen) -> bool) -> View<'_> {
         View {
@@ -204,10 +211,17 @@ impl View<'_> {
         self.specimens.iter().map(|it| (it.collector, it.source))
     }
 
-    /// The traffic that passed in a span, in amounts a second. A large flood is proved before it has filled the shortest span, so
+    /// The traffic that passed in a span, in amounts a second.
+    pub(super) fn during(&self, span: &Range<Slice>) -> Vec<Portion> {
+        let ago = [span.start, span.end]
+            .map(|slice| seconds(self.present + 1 - slice.min(self.present + 1)) as f32);
+        self.specimens.iter().filter_map(|it| it.timed(self.present, 0).rate_in(ago)).collect()
+    }
+
+    /// The part of a span that shows its flood's rate. A large flood is proved before it has filled the shortest span, so
     /// this starts where nearly all of the packets are still to come. It ends no later than their median lag ago, since late routers
     /// have yet to report the rest.
-    pub(super) fn during(&self, span: &Range<Slice>) -> Vec<Portion> {
+    pub(super) fn filled(&self, span: &Range<Slice>) -> Range<Slice> {
         let inside = self
             .specimens
             .iter()
@@ -224,9 +238,24 @@ impl View<'_> {
             lead < 0.0
         });
         let start = start.filter(|_| is_large).map_or(span.start, |(first, _)| first.max(span.start));
-        let end = reported.max(start + SECOND / 2).min(span.end);
-        let ago = [start, end].map(|slice| seconds(self.present + 1 - slice.min(self.present + 1)) as f32);
-        self.specimens.iter().filter_map(|it| it.timed(self.present, 0).rate_in(ago)).collect()
+        start..reported.max(start + SECOND / 2).min(span.end)
+    }
+
+    /// The part of a span's traffic that can have arrived. Each router is taken to have as much of it as it had of the traffic
+    /// before, and to be as late as its quickest record.
+    pub(super) fn part_arrived(&self, span: &Range<Slice>) -> f32 {
+        let each = self.specimens.iter().map(|it| {
+            let is_before = it.arrived - Slice::from(it.lag) < span.start;
+            ((it.collector, it.source), (it.lag, it.portion.amounts[0] * f32::from(is_before)))
+        });
+        let routers = each.into_grouping_map().reduce(|all, _, it| (all.0.min(it.0), all.1 + it.1));
+        let [mut arrived, mut all] = [1e-3; 2];
+        for (_, (lag, packets)) in routers.into_iter().sorted_unstable_by_key(|(router, _)| *router) {
+            let slices = self.present + 1 - Slice::from(lag) - span.start;
+            arrived += packets * (slices as f32 / span.len().max(1) as f32).clamp(0.0, 1.0);
+            all += packets;
+        }
+        arrived / all
     }
 
     /// The traffic that is arriving, in amounts a second. A long flow is taken to go on for as long again.

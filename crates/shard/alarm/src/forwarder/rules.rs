@@ -11,10 +11,7 @@ use floodwall_wire::alarm::Tag;
 use foldhash::HashMap;
 
 use crate::bits_of;
-use crate::ruling::Ruling;
-
-/// For this long after a rule has changed, its matches may yet be chosen afresh on the traffic that they hit.
-const UNSETTLED: Duration = Duration::from_secs(2);
+use crate::ruling::{Ruling, UNSETTLED};
 
 struct Rule {
     ruling: Ruling,

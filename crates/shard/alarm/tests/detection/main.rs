@@ -13,6 +13,7 @@ mod matches;
 mod missed_plans;
 mod missed_rules;
 mod moves;
+mod narrowing;
 mod network;
 mod pieces;
 mod protocols;

@@ -144,14 +144,17 @@ fn a_flood_that_grows_slowly_is_not_taken_for_the_service() {
 }
 
 #[test]
-#[should_panic(expected = "is taken for the service")]
-fn known_issue_a_probe_before_a_flood_is_not_taken_for_the_service() {
-    let (mut shard, flood) = (shard(), [udp(1.0, 123..=123, 9987, 468..=468)]);
-    shard.carry(&victim(), &voice()[1..2], 30.0, -2500..END);
-    shard.carry(&victim(), &flood, 50.0, 0..ONSET - 3000);
-    shard.carry(&victim(), &flood, 200.0, ONSET..END);
-    shard.play();
-    assert!(fingerprint(&shard, host()).is_separable, "the probe is taken for the service");
+fn a_probe_before_a_flood_is_not_taken_for_the_service() {
+    for (seed, probe) in itertools::iproduct!(0..10, [0..ONSET - 3000, 1000..ONSET, -2500..4000, 2000..3000])
+    {
+        let (mut shard, flood) = (shard().seeded(seed), [udp(1.0, 123..=123, 9987, 468..=468)]);
+        shard.carry(&victim(), &voice()[1..2], 30.0, -2500..END);
+        shard.carry(&victim(), &flood, 50.0, probe.clone());
+        shard.carry(&victim(), &flood, 200.0, ONSET..END);
+        shard.play();
+        let Fingerprint { collateral, is_separable, .. } = *fingerprint(&shard, host());
+        assert!(is_separable && collateral.is_none_or(|it| it <= 1000), "{seed}, {probe:?}: {collateral:?}");
+    }
 }
 
 #[test]
@@ -216,6 +219,16 @@ fn behind_flow_caches_a_flood_is_parted_from_the_service_by_its_ports() {
 }
 
 #[test]
+#[should_panic(expected = "of the service is dropped")]
+fn known_issue_behind_unsampled_caches_a_flood_of_one_length_is_parted_from_the_service() {
+    let mut shard = shard();
+    shard.carry_in_flows(&voice(), 200, 40_000.0, -2000..28_000);
+    shard.carry_in_flows(&one_length(1200), 300, 200_000.0, 12_000..32_000);
+    shard.play();
+    assert_parted(&shard, host(), (&voice(), &one_length(1200)), 23_000);
+}
+
+#[test]
 fn a_flood_of_varied_lengths_at_the_services_port_is_stopped_though_caches_give_only_means() {
     // Flows that repeat ten long packets and three short ones have the records of flows of one length.
     let repeated = vec![udp(10.0, HIGH, 9987, 1500..=1500), udp(3.0, HIGH, 9987, 200..=200)];
@@ -255,6 +268,33 @@ fn collectors_with_no_past_still_give_a_narrow_filter_and_no_figure_for_its_coll
         shard.play();
         assert_parted(&shard, host(), (&voice(), &one_length(1200)), ONSET + 1500);
         assert_eq!(fingerprint(&shard, host()).collateral.is_some(), restarted == 3);
+    }
+}
+
+#[test]
+fn collateral_is_unknown_while_a_collector_that_may_carry_a_service_is_away() {
+    let mut shard = flooded(0, &one_length(1200));
+    shard.dead_from = START.plus_ms(-2000);
+    shard.play();
+    assert_parted(&shard, host(), (&voice(), &one_length(1200)), ONSET + 1000);
+    assert_eq!(fingerprint(&shard, host()).collateral, None);
+}
+
+#[test]
+fn a_replica_that_never_saw_what_a_rule_drops_of_a_service_does_not_call_that_nothing() {
+    for given in [None, Some(8500)] {
+        let mut shard = flooded(0, &one_length(1200));
+        let selectors = vec!["udp length 0-255".parse().unwrap()];
+        let theirs = Fingerprint { selectors, collateral: given, ..Fingerprint::coarse(1, ClassSet::NONE) };
+        let mut filter = empty_filter(host());
+        filter.widen(&Matching::new(ClassSet::NONE, Some(theirs.into())));
+        shard.hides_drops = true;
+        shard.set_filter(host(), Some(filter));
+        shard.play_until(ONSET - 1000);
+        shard.restart_replica();
+        shard.play();
+        assert_eq!(shard.dropped(host(), &one_length(1200), END), 1.0);
+        assert_eq!(fingerprint(&shard, host()).collateral, given, "{}", shard.story());
     }
 }
 

@@ -213,6 +213,12 @@ fn a_randomly_sampled_mixed_flood_of_low_worth_is_stopped_in_time_or_within_a_se
     }
 }
 
+#[test]
+#[should_panic(expected = "stopped late")]
+fn known_issue_a_randomly_sampled_mixed_flood_is_stopped_in_time_after_all_collectors_restart() {
+    assert_eq!(cases(6)[3].play(0..100).slow_to_choose, 0, "stopped late");
+}
+
 /// `cargo test --release -p floodwall-alarm protocols::table -- --ignored --nocapture` prints a table of
 /// `journal/choosing-a-rule.md`. Under random sampling some floods are bound to go wrong, so it holds their numbers to the
 /// least that has been reached.

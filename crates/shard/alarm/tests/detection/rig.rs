@@ -140,7 +140,7 @@ impl Shard {
 
     pub(crate) fn with_collectors(rows: Vec<Row>, collectors: usize) -> Self {
         let (name, peer, http) = ("a".into(), String::new(), String::new());
-        let members = vec![Member {
+        let mut members = vec![Member {
             name,
             role: Role::Aggregator,
             peer,
@@ -149,6 +149,10 @@ impl Shard {
             key_generation: 0,
             edge: None,
         }];
+        let collector = Member { role: Role::Collector, shard: None, ..members[0].clone() };
+        members.extend(
+            (0..collectors).map(|nth| Member { name: format!("c{nth}").into(), ..collector.clone() }),
+        );
         let plan = Plan {
             version: 1,
             from: 0,

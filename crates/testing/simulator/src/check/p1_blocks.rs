@@ -11,9 +11,9 @@ use crate::Outcome;
 use crate::clients::spare_targets;
 use crate::disturbances::{self, STEP_FOLLOWED_MS};
 use crate::fault::Fault;
-use crate::record::{Matched, Reach, Record, Span, seconds};
+use crate::record::{Matched, Record, Span, seconds};
 use crate::routers::text_of;
-use crate::script::{Climate, Script};
+use crate::script::Script;
 
 const BLOCK_MS: i64 = 3000;
 const PROMPT_MS: i64 = 1000;
@@ -29,8 +29,6 @@ const PLACEMENT: f64 = 1.02;
 const OWED_SLACK_MS: [i64; 2] = [300, 1300];
 /// The same for a burst.
 const BURST_SLACK_MS: i64 = 50;
-/// Under a high worth, the random samples of a service and its mimic cannot tell this load from an innocent one in three seconds.
-const AT_THE_LIMIT: f64 = 1.1;
 /// A crossing counts for this long after it arrives.
 const CROSSING_MS: i64 = 10_000;
 
@@ -83,7 +81,7 @@ fn nothing_innocent_is_blocked(script: &Script, record: &Record, outcome: &mut O
 }
 
 fn filters_fit_their_floods(script: &Script, record: &Record, outcome: &mut Outcome) {
-    for matched @ Matched { at, enforcer, target, now, before } in &record.matches {
+    for Matched { at, enforcer, target, now, before } in &record.matches {
         let about = || {
             let (before, now) = (before.as_ref().map(|it| text_of(&it.matches)), text_of(&now.matches));
             format!("{target} went from {before:?} to {now:?} at {enforcer} at {}", seconds(*at))
@@ -101,28 +99,13 @@ fn filters_fit_their_floods(script: &Script, record: &Record, outcome: &mut Outc
             about,
         );
         let span = script.span_of(flood);
-        let stops = |matches, at: Time| flood.is_stopped_by(matches, at.ms_since(span.from));
-        if *at < span.to && before.as_ref().is_some_and(|it| stops(&it.matches, *at)) {
-            let holds = stops(&now.matches, *at) || stops(&now.matches, known_as_of(script, record, matched));
-            outcome.require("P1: new matches never let a stopped flood through", holds, about);
+        let stops = |matches| flood.is_stopped_by(matches, at.ms_since(span.from));
+        if *at < span.to && before.as_ref().is_some_and(|it| stops(&it.matches)) {
+            outcome.require("P1: new matches never let a stopped flood through", stops(&now.matches), about);
         }
         let fits = now.matches.iter().all(|it| flood.carries(it.protocol));
         outcome.require("P1: a filter matches only protocols that carry its flood", fits, about);
     }
-}
-
-/// The time whose shape of a flood some new matches must stop. A later change of shape has been in the export for less than
-/// the second that a rule has to follow it, and [must be followed](Case::second_vector) once it shows.
-fn known_as_of(script: &Script, record: &Record, new: &Matched) -> Time {
-    let (routers, flood) =
-        (&script.traffic.scenario().routers, script.flood_on(new.target).expect("it is flooded"));
-    let age_ms = new.at.ms_since(script.span_of(flood).from);
-    let earlier = record.matches.iter().filter(|it| (&it.enforcer, it.target) == (&new.enforcer, new.target));
-    let hiding = earlier.filter(|it| it.at < new.at).rev();
-    let hiding =
-        hiding.take_while(|it| !routers.export_dropped && flood.is_stopped_by(&it.now.matches, age_ms));
-    let exported = new.at.plus_ms(-routers.longest_lag_ms());
-    hiding.map(|it| it.at).fold(exported, Time::min).plus_ms(-PROMPT_MS)
 }
 
 /// One flood, and what each line of the contract owes it.
@@ -225,24 +208,8 @@ impl Case<'_> {
         let shows_ms = script.traffic.scenario().routers.longest_lag_ms() + (proof * 1000.0) as i64;
         let span = Span::at(whole.from.plus_ms(age_ms)).widened(0, shows_ms + PROMPT_MS);
         let is_sure = !flood.is_sampled_at_random() || flood.times_limit >= 4.0;
-        let is_owed =
-            |span: Span| flood.vectors.len() == 2 && is_sure && span.to <= whole.to && self.is_calm(span);
-        if is_owed(span) {
+        if flood.vectors.len() == 2 && is_sure && span.to <= whole.to && self.is_calm(span) {
             self.is_stopped("P1: a rule widens within 1 s", span, age_ms + 1, outcome);
-        }
-        // It shows only later if the matches that hid it are narrowed.
-        let stops = |reach: &Reach| flood.is_stopped_by(&reach.matches, age_ms + 1);
-        let changes =
-            || self.record.matches.iter().filter(|it| it.target == flood.target && it.at >= span.from);
-        for narrowed in changes().filter(|it| it.before.as_ref().is_some_and(stops) && !stops(&it.now)) {
-            let span = Span::at(narrowed.at).widened(0, shows_ms + PROMPT_MS);
-            let mut next =
-                changes().filter(|it| it.enforcer == narrowed.enforcer && span.overlaps(Span::at(it.at)));
-            outcome.require(
-                "P1: a rule widens within 1 s",
-                !is_owed(span) || next.any(|it| stops(&it.now)),
-                || format!("{} was let through at {} from {span}", flood.target, narrowed.enforcer),
-            );
         }
     }
 
@@ -298,21 +265,9 @@ impl Case<'_> {
     /// or as it is when the filter comes.
     fn is_stopped(&self, check: &'static str, span: Span, age_ms: i64, outcome: &mut Outcome) {
         let Self { script, record, flood, .. } = *self;
-        let most_left =
-            if script.climate == Climate::Services && flood.worth < HIGH_WORTH { AT_THE_LIMIT } else { 1.0 };
-        // A shard that takes a target over as its flood begins cannot tell what has risen, and can stop only what it sees.
-        let onset = Span::at(self.course.onset()).widened(PROMPT_MS, PROMPT_MS);
-        let shards = Vec::from_iter(record.plans_in(onset).map(|plan| plan.shard_for(flood.target)));
-        let without_past = shards
-            .iter()
-            .any(|it| *it != shards[0])
-            .then(|| self.seen(span, i64::MAX))
-            .filter(|it| *it > 0.0);
         let stops = |matches: &[Selector], at: Time| {
             let then_ms = at.ms_since(script.span_of(flood).from).max(age_ms);
-            let left_in_sight = |seen: f64| seen * (1.0 - flood.share_hit(matches, then_ms)) + flood.own;
-            [age_ms, then_ms].iter().any(|ms| flood.load_left(matches, *ms) < most_left)
-                || without_past.is_some_and(|seen| left_in_sight(seen) < 1.0)
+            flood.is_stopped_by(matches, age_ms) || flood.is_stopped_by(matches, then_ms)
         };
         for enforcer in record.edges.keys().filter(|name| record.is_in_touch(name, span)) {
             let mut matches =

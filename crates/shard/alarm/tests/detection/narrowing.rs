@@ -1,0 +1,58 @@
+//! When a rule's matches give way to narrower ones.
+
+use floodwall_model::*;
+
+use crate::rig::*;
+use crate::services::*;
+
+const ONSET: i64 = 8000;
+const END: i64 = 14_000;
+
+/// A sibling that had no time for a search has given a flood its whole protocol. The flood then changes its length.
+fn changing_under_a_coarse_rule(seed: u64, hides_drops: bool, changes_at: i64) -> (Shard, [Kind; 1]) {
+    let (mut shard, host) = (shard().seeded(seed), victim()[0].into());
+    let [first, second] = [1200, 600].map(|length| [udp(1.0, HIGH, 9987, length..=length)]);
+    shard.carry(&victim(), &voice(), 40.0, -2500..END);
+    shard.carry(&victim(), &first, 400.0, ONSET..END);
+    shard.samples.retain(|(at, it)| it.bytes != 1200 || at.ms_since(START) < changes_at);
+    shard.carry(&victim(), &second, 400.0, changes_at..END);
+    (shard.hides_drops, shard.commits) = (hides_drops, false);
+    shard.play_until(ONSET + 600);
+    let mut filter = empty_filter(host);
+    filter.widen(&Matching::new(ClassSet::NONE, Some(Fingerprint::coarse(1, Class::Udp.into()).into())));
+    shard.set_filter(host, Some(filter));
+    shard.commits = true;
+    shard.play();
+    (shard, second)
+}
+
+fn stays_stopped((shard, flood): &(Shard, [Kind; 1]), from: i64) -> bool {
+    let times = shard.changes.iter().map(|(at, _)| at.ms_since(START).max(from));
+    times.into_iter().all(|ms| shard.dropped(victim()[0].into(), flood, ms) >= 0.9)
+}
+
+#[test]
+fn a_flood_that_changes_behind_hidden_drops_is_never_let_through() {
+    for (seed, ms) in itertools::iproduct!(0..5, [620, 700, 1500]) {
+        let played = changing_under_a_coarse_rule(seed, true, ONSET + ms);
+        assert!(stays_stopped(&played, ONSET + ms), "{seed}, {ms}{}", played.0.story());
+    }
+}
+
+#[test]
+fn a_flood_that_has_just_changed_in_the_export_is_not_let_through_and_its_rule_is_still_narrowed() {
+    for (seed, ms) in itertools::iproduct!(0..5, [620, 660, 700]) {
+        let played @ (shard, _) = &changing_under_a_coarse_rule(seed, false, ONSET + ms);
+        let harm = shard.dropped(victim()[0].into(), &voice(), END);
+        assert!(stays_stopped(played, ONSET + ms) && harm <= 0.06, "{seed}, {ms}{}", shard.story());
+    }
+}
+
+#[test]
+#[should_panic(expected = "udp length 1200")]
+fn known_issue_a_flood_that_changes_just_as_its_rule_is_narrowed_is_not_let_through() {
+    for seed in 0..5 {
+        let played = changing_under_a_coarse_rule(seed, false, ONSET + 755);
+        assert!(stays_stopped(&played, ONSET + 755), "{seed}{}", played.0.story());
+    }
+}
