@@ -272,7 +272,12 @@ impl View<'_> {
     pub(super) fn peaks(&self, onset: Slice) -> Peaks {
         let end = onset - PULSES.1;
         let known = self.known_from.iter().flatten().min().map_or(0, |from| end - from);
-        if known < PULSES.0 * PULSES.1 {
+        let has_new_router = || {
+            let firsts = self.specimens.iter().map(|it| (it.source, it.arrived)).into_grouping_map().min();
+            firsts.values().any(|first| *first > end - PULSES.0 * PULSES.1)
+        };
+        let has_just_started = known + self.present - end < STARTED.0;
+        if known < PULSES.0 * PULSES.1 || (has_just_started && has_new_router()) {
             // Collectors that have only just started may not have heard all their routers, so any rise may be usual.
             return [f32::MAX; _];
         }
