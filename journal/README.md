@@ -28,6 +28,10 @@ the sketch. The files follow the data's path.
 - [An sFlow agent's queue is unknown for as long as it was silent](unknown-queues.md)
 - [Which windows a fault spoils, and which bursts are believed](proved-moves.md)
 - [Crowded stamps, hindsight and uneven scans](crowded-stamps.md)
+- [What a twin may excuse](strict-twins.md)
+- [What an sFlow agent's backlog may prove](hidden-backlogs.md)
+- [Caution for a step that no header has shown](unshown-steps.md)
+- [Caution for flows of a few packets](thin-flows.md)
 - [The last survey of exporters, and the pairs that lacked a twin](last-survey.md)
 - [True time between nodes](true-time.md)
 - [Counting a router once when it exports to two collectors](dual-export.md)

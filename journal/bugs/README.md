@@ -31,6 +31,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Flow times an hour behind the headers hid every flood](flow-clock-behind-hid-floods.md)
 - [Flows that ended over a day ago blocked a quarter of a limit](flows-over-a-day-old.md)
 - [A window gave a precision of 0 while its traffic was a second off](precision-left-out-the-clock.md)
+- [Thin flows got 0.85 times a limit blocked](thin-flows-heap-up.md)
+- [A step back behind uneven scans got 0.75 times a limit blocked](uneven-scans-hide-a-step.md)
 
 ## sFlow turns and stalls
 
@@ -62,6 +64,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [An sFlow turn passed for a rise of the victim's TCP](turn-passed-for-a-rise.md)
 - [Behind pmacct, one small flood in twenty was missed](uneven-sflow-turns-hid-small-floods.md)
 - [A steady sFlow timer's windows were partial when its traffic varied](varying-sflow-was-partial.md)
+- [An agent's many short pauses got half of a limit blocked](short-pauses-add-up.md)
+- [A frozen uptime beside a draining path got 0.75 times a limit blocked](frozen-uptime-as-a-path-drains.md)
 
 ## Decoding and sampling rates
 

@@ -2,8 +2,8 @@
 
 Input: pmacctd's sfprobe with its defaults, sampling 1 in 2. A host gets an even 750 packets a second against a limit of 1,000.
 From 10 s on, and every 10.3 s, some host in another /24 gets 5,000 a second for 3 s.
-Right: the first host is never blocked, and its complete windows have 750 packets, give or take those of the time that
-their `precision_ms` states, and 100 ms for the sender's own ticks.
+Right: the first host is never blocked. Each run of its complete windows has 750 packets a second, give or take those of one
+`precision_ms` in all, and of 100 ms for the sender's own ticks.
 With --control there are no floods.
 """
 
@@ -27,6 +27,11 @@ with routers_rig.Cluster(customers="customer,prefix,host_pps\nacme,198.18.0.0/16
 if not any(window["rows"][0]["packets"] for window in windows):
     rig.broken("pmacctd exported nothing")
 complete = [(window["rows"][0]["packets"], window["precision_ms"]) for window in windows if window["status"] == "complete"]
-wrong = [(packets, precision) for packets, precision in complete if abs(packets - 750) > 0.75 * (precision + 100)]
+runs = [windows[first:end] for end in range(len(windows) + 1) for first in range(end)]
+sums = [(len(run), sum(window["rows"][0]["packets"] for window in run), max(window["precision_ms"] for window in run))
+        for run in runs if all(window["status"] == "complete" for window in run)]
+# Sampling 1 in 2 adds up to four standard deviations for each further second.
+wrong = [(seconds, packets, precision) for seconds, packets, precision in sums
+         if abs(packets - 750 * seconds) > 0.75 * (precision + 100) + 4 * (750 * (seconds - 1)) ** 0.5]
 rig.finish(HOST + "/32" not in blocked and not wrong,
            f"the host at 0.75 times its limit was {'blocked' if HOST + '/32' in blocked else 'not blocked'}; of {len(complete)} complete windows, these are beyond their precision: {wrong}")

@@ -74,6 +74,8 @@ const BURST: (Ms, Ms) = (STEADY, 2 * STEADY);
 const SIGN: Ms = 300;
 /// Behind a router that holds flows for longer than the first time, its second runs from its proof. It can wait for the other.
 const LATE_SIGN: (Ms, Ms) = (400, 800);
+/// The most caution with which 1.5 times a limit for one second still crosses it, wherever it lies among the slices.
+const BURSTS_BEAR: Ms = 425;
 /// Without a usable sequence, a header up to this much behind the newest is taken for reordering.
 const LONGEST_REORDERING: Ms = 5 * SECOND;
 /// Unbelievable ends that recur within this time are a habit, and not the work of a step that was taken back.
@@ -106,6 +108,9 @@ pub(crate) struct Scale {
     pub(crate) latest: Ms,
     pub(crate) fence: Fence,
     pub(crate) doubt: Doubt,
+    /// It is a cache's, and its whole seconds come too seldom to show a step back before the flows have left. Stamps can
+    /// have been used twice for this long, which is the age of the newest flow.
+    pub(crate) unshown: Option<Ms>,
     /// The clock may have stepped back just before then, and the flows that it stamped twice may still be in its cache.
     pub(crate) suspected: Option<Ms>,
     /// A flow with an unbelievable end may have been stamped before a step.
@@ -121,9 +126,19 @@ impl Scale {
             latest: header + BELIEVABLE.to,
             fence,
             doubt: Doubt::default(),
+            unshown: None,
             suspected: None,
             has_stepped: true,
         }
+    }
+
+    /// The caution that a flow needs against a step which has not shown. One that spans it is shortened by up to its own age.
+    ///
+    /// Three quarters of a limit that are doubled for some time do not cross it with half of that time as caution.
+    #[inline(always)]
+    pub(crate) fn caution(&self, flow: Span, arrived: Ms) -> Option<Ms> {
+        let step = self.unshown?.max(if flow.from < flow.to { arrived - flow.to } else { 0 });
+        (step > 2 * HARMLESS).then_some((step / 2 + EXACT).min(BURSTS_BEAR))
     }
 }
 
@@ -601,6 +616,13 @@ impl Clock {
         Doubt::new(stretch, seen, hidden.max(seen.min(2 * stretch)))
     }
 
+    /// See [`Scale::unshown`]. Flows that leave in order and on time show a step by themselves.
+    #[inline]
+    fn unshown_step(&self) -> Option<Ms> {
+        let front = self.front.as_ref().filter(|_| self.coarseness() > 2 * HARMLESS)?;
+        (!front.is_ordered() || front.unevenness() > STEADY).then(|| front.distance() - self.estimate.offset)
+    }
+
     /// The longest step back that the flows leave room for, if another fault has cancelled the lateness that it makes.
     fn longest_hidden_step(&self, front: &Front, arrived: Ms, lag: Ms) -> Ms {
         // Two steps leave no more disorder than one, and a datagram that is still on its way hides a part of it.
@@ -658,6 +680,7 @@ impl Clock {
             lateness: *offset - target,
             fence: self.fence_at(arrived),
             doubt: self.doubt(arrived, lag),
+            unshown: self.unshown_step(),
             suspected: self.suspected.take(),
             has_stepped: fence.stands() || (front.is_some() && arrived - self.unbelievable.from < 2 * SECOND),
         }

@@ -88,11 +88,13 @@ impl Unseen {
     }
 
     /// What a correction of the agent's clock has taken off a datagram's lateness lies before its samples instead.
-    /// A queue that drains is taken for the whole cause, unless the agent `has_stalled` by its own clock too.
+    /// A queue that drains is taken for the whole cause, unless the agent `has_stalled` by its own clock too. The other
+    /// reading is then only caution, and a flood behind slow turns has no room even for that.
     pub(super) fn widen(&mut self, taken: &mut Taken, heard: &Heard, has_stalled: bool) {
         self.samples += heard.samples;
         self.has_stalled |= has_stalled;
-        if self.passed - self.drained_at < HABIT && !self.has_stalled {
+        let drains = self.passed - self.drained_at < HABIT && !self.has_stalled;
+        if drains && taken.surely.to - taken.surely.from > QUICK {
             return;
         }
         let late = (heard.arrived - heard.sent).clamp(0, self.length);
@@ -101,7 +103,7 @@ impl Unseen {
         // A flood that goes on as it had begun shows no backlog either.
         let goes_on = self.samples as f32 <= USUAL * self.latest_pace * (self.passed + STEADY / 2) as f32;
         let most = match self.length {
-            _ if self.is_calm || (goes_on && !self.has_stalled) => 0,
+            _ if drains || self.is_calm || (goes_on && !self.has_stalled) => 0,
             short if short <= 2 * QUICK => (HELD_OVER.0 - (to - from)).max(0),
             long => long,
         };

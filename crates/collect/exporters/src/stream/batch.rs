@@ -14,6 +14,7 @@ use crate::lags::LONGEST_LAG;
 use crate::lengths::LARGE;
 use crate::placer::{GRAIN, Placed, Placer};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
+use crate::thin::ThinFlows;
 use crate::{Flows, Sending};
 
 pub(super) struct Batch<'a> {
@@ -27,6 +28,7 @@ pub(super) struct Batch<'a> {
     pub(super) marks: &'a mut Marks,
     pub(super) steps: &'a mut Marks,
     pub(super) slacks: &'a mut Slacks,
+    pub(super) thin: &'a mut ThinFlows,
 }
 
 /// Where the records of a datagram went.
@@ -147,10 +149,11 @@ impl Batch<'_> {
         extent
     }
 
-    /// Adds the slack that a step back may call for.
+    /// Adds the slack that a step back may call for, and the caution of thin flows.
     #[inline(always)]
     fn add_doubt(&mut self, flows: &mut Flows<'_>, stamped: Span, packets: f32, doubt: Doubt) {
         if flows.is_evidence {
+            self.thin.widen(&mut flows.slack, stamped, flows.records);
             let (own, [more, most]) =
                 (Ms::from(flows.slack.late_ms), self.slacks.slack(stamped, packets, doubt));
             // The slack of whole seconds leaves room for a step of a third of the span that holds the flow.
@@ -161,6 +164,9 @@ impl Batch<'_> {
                 u16::try_from(late).map_or((0, false), |late| (late, true));
             if most > more && !has_room(most) {
                 flows.slack = flows.slack.with_caution([0, own + most - late]);
+            }
+            if let Some(caution) = self.placer.main.caution(stamped, self.placer.arrived) {
+                flows.slack = flows.slack.with_caution([0, caution - flows.slack.cautious().ms()]);
             }
         }
     }

@@ -1,11 +1,13 @@
 //! What is blocked, and what windows say, behind flow caches. `MIXES=FIRST..END` runs other seeds than the usual ones.
 
+use std::collections::BTreeSet;
+
 use floodwall_flow::Format;
 
 use crate::cache::{Cache, Export};
 use crate::detector::{blocked_at, crossed_at, evidence};
 use crate::mix::Dice;
-use crate::mixes::{for_each_seed, play_all};
+use crate::mixes::for_each_seed;
 use crate::rig::{Rig, Router, START, noise};
 use crate::twin::is_owed;
 use crate::wire::{Head, Item, encode};
@@ -69,11 +71,20 @@ pub(crate) fn check_steady_records(dice: &mut Dice) -> Result<(), String> {
     let (Export { rig, truth }, _, what) = flood(&cache, dice, from, 6_000);
     let check = || {
         let exact = if cache.format == Format::Ipfix { 1_000 } else { 50 };
+        let pauses = cache.scan > 300 || cache.short_flows <= 10;
+        // This much caution costs no burst its block.
+        let for_steps = if cache.format == Format::Ipfix && pauses { 425 } else { 0 };
+        let thin = truth.iter().filter(|(it, _)| (2..=20).contains(&it.packets) && it.end - it.start >= 500);
+        let thin = BTreeSet::from_iter(thin.map(|(it, _)| (it.start, it.end)));
         for flow in rig.counted.iter().filter(|flow| truth[flow.number].0.start > WARM) {
             let record = truth[flow.number].0;
             let off = (flow.start - record.start).abs().max((flow.end - record.end).abs());
+            let length = flow.end - flow.start;
+            let is_thin = thin.contains(&(record.start, record.end));
             if !flow.is_evidence
-                || flow.slack.cautious().ms() > 0
+                || flow.slack.ms() > 0
+                || flow.slack.cautious().ms()
+                    > if is_thin { for_steps.max(length / 2 + 1) } else { for_steps }
                 || flow.packets != record.packets
                 || off > exact
             {
@@ -111,29 +122,22 @@ fn three_quarters_of_a_limit_is_never_blocked_behind_a_cache_whose_clock_steps()
 pub(crate) fn check_cache_that_steps(dice: &mut Dice) -> Result<(), String> {
     let by = dice.pick(&[-1, -1, 1]) * dice.pick(&[300, 1_000, 3_000, 3_600_000]) * dice.roll(60..100) / 100;
     let cache = Cache { step: (WARM + dice.roll(0..20_000), by), ..Cache::draw(dice) };
-    // A whole-second header that is sent once a second need not show a step of under a second at all.
-    let cache = Cache {
-        scan: if cache.format == Format::Ipfix && by.abs() < 1_000 {
-            cache.scan.min(100)
-        } else {
-            cache.scan
-        },
-        ..cache
-    };
-    let export = cache.run(dice, cache.step.0 + 2 * cache.reach() + 10_000, |_| 200);
-    let at = crossed_at(evidence(&export.rig), 200.0 / 0.75);
-    at.map_or(Ok(()), |at| Err(format!("blocked at {at}: {cache:?}")))
+    let rig = cache.run(dice, cache.step.0 + 2 * cache.reach() + 10_000, |_| 200).rig;
+    judge_step(&cache, &rig).map(drop)
 }
 
-/// Returns whether three quarters of a limit have crossed it, as their twin's flood must.
 fn play_step_behind_uneven_scans(dice: &mut Dice) -> Result<bool, String> {
     let (format, step) = (Format::Ipfix, (WARM + dice.roll(0..5_000), -dice.roll(350..1_500)));
     let cache =
         Cache { format, active: 1_000, idle: 1_000, scan: 1_000, jitter: 800, step, ..Cache::draw(dice) };
     let rig = cache.run(dice, step.0 + 15_000, |_| 200).rig;
-    let crosses = |flows| crossed_at(flows, 200.0 / 0.75);
-    let Some(at) = crosses(evidence(&rig)) else { return Ok(false) };
-    let is_twins = is_owed(&rig.routers[0].sent, cache.scan + cache.jitter, at, crosses);
+    judge_step(&cache, &rig)
+}
+
+/// Returns whether three quarters of a limit have crossed it, as their twin's flood must.
+fn judge_step(cache: &Cache, rig: &Rig) -> Result<bool, String> {
+    let Some(at) = crossed_at(evidence(rig), 200.0 / 0.75) else { return Ok(false) };
+    let is_twins = is_owed(&rig.routers[0].sent, cache.scan + cache.jitter, at, 200.0 / 0.75);
     if is_twins { Ok(true) } else { Err(format!("blocked at {at}: {cache:?}")) }
 }
 
@@ -147,17 +151,26 @@ pub(crate) fn check_uneven_step_with_no_twin(dice: &mut Dice) -> Result<(), Stri
 }
 
 #[test]
-fn a_step_back_that_uneven_scans_hide_sends_a_steady_caches_flood_which_is_blocked() {
-    let seeds = Vec::from_iter(130_000_000..130_000_040);
-    let blocks = play_all(&seeds, |seed| play_step_behind_uneven_scans(&mut Dice::new(seed)).unwrap());
-    assert!(blocks.contains(&true));
+fn a_step_back_that_uneven_scans_hide_blocks_nobody() {
+    let seeds = (0..40).chain([86, 100, 204, 278, 374, 491]).map(|seed| 130_000_000 + seed);
+    for_each_seed(seeds, check_uneven_step_with_no_twin);
 }
 
 #[test]
-#[should_panic(expected = "7 failed")]
+fn a_long_step_back_that_uneven_scans_hide_sends_a_steady_caches_flood_which_is_blocked() {
+    assert_eq!(play_step_behind_uneven_scans(&mut Dice::new(140_000_706)), Ok(true));
+}
+
+#[test]
+#[should_panic(expected = "3 failed")]
 fn known_issue_three_quarters_in_one_flow_is_not_blocked_behind_uneven_scans() {
-    let seeds = [46, 86, 100, 204, 278, 374, 491].map(|seed| 130_000_000 + seed);
-    for_each_seed(seeds.into_iter(), check_uneven_step);
+    for_each_seed([130_000_046, 140_000_004, 140_001_246].into_iter(), check_uneven_step);
+}
+
+#[test]
+#[should_panic(expected = "2 failed")]
+fn known_issue_three_quarters_in_a_cache_is_not_blocked_behind_slow_scans() {
+    for_each_seed([140_003_397, 140_005_932].into_iter(), check_cache_that_steps);
 }
 
 #[test]

@@ -69,13 +69,21 @@ fn a_long_stall_whose_uptime_stands_still_as_a_path_drains_equals_a_delayed_floo
     assert!(block_of(flood).is_some_and(|at| at <= due));
 }
 
-/// Their twins have bursts in a disturbance, which are too short or too weak to be owed so early a block.
-#[test]
-#[should_panic(expected = "18 were blocked")]
-fn known_issue_an_uptime_that_stands_still_as_a_path_drains_blocks_nobody() {
-    let lengths = [300, 500, 700, 1_000, 1_500, 2_000, 3_000];
-    let stalls = lengths.into_iter().flat_map(|length| [2, 3, 4].map(|speed| (length, speed)));
+fn assert_nobody_is_blocked(lengths: &[i64]) {
+    let stalls = lengths.iter().flat_map(|length| [2, 3, 4].map(|speed| (*length, speed)));
     let blocked =
         Vec::from_iter(stalls.filter(|&(length, speed)| block_of(stalled(length, speed)).is_some()));
     assert!(blocked.is_empty(), "{} were blocked: {blocked:?}", blocked.len());
+}
+
+#[test]
+fn an_uptime_that_stands_still_as_a_path_drains_blocks_nobody() {
+    assert_nobody_is_blocked(&[300, 500, 700, 1_000, 1_500, 2_000]);
+}
+
+/// Their twins have bursts in a disturbance, which are too short to be owed so early a block.
+#[test]
+#[should_panic(expected = "2 were blocked")]
+fn known_issue_an_uptime_that_stands_still_for_three_seconds_blocks_nobody() {
+    assert_nobody_is_blocked(&[3_000]);
 }

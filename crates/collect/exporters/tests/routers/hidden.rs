@@ -1,7 +1,7 @@
 //! Backlogs that an sFlow agent's export hides.
 //!
 //! A starved agent's whole export is also that of its *twin*, which is silent at the same times and has no other fault.
-//! The twin's traffic passed just before it was sent, so it has nothing left once a silence has ended. An answer that the
+//! The twin's traffic passed just before it was sent, so it has nothing left once a silence has ended. A block that the
 //! twin is owed is the only answer to those bytes. What it is owed follows from the promises, and not from the tracker.
 
 use std::ops::Range;
@@ -76,29 +76,10 @@ impl Twin {
         self.truth.iter().filter(|it| it.is_victims).filter(follows_counters).map(read).collect()
     }
 
-    /// Whether it sends at once, and no stall has shown until a window has ended.
-    pub(crate) fn is_faultless(&self, window: i64) -> bool {
-        self.timer <= STEADY && self.silences.iter().all(|silence| silence.start > (window + 1) * 1_000)
-    }
-
     /// The samples a millisecond of the turns in some time.
     fn pace(&self, time: Range<i64>) -> f64 {
         let [from, to] = [time.start, time.end].map(|at| self.turn_before(at + 1));
         let before = |at| self.truth.partition_point(|it| it.sent <= at);
         (before(to) - before(from)) as f64 / (to - from).max(1) as f64
-    }
-
-    /// Whether a window is owed `complete`, as each is that no stall or backlog overlaps. Just after a silence, that is
-    /// granted only if the missing samples have all come, or none is coming and the window `states_its_doubt`.
-    pub(crate) fn is_undisturbed(&self, window: i64, states_its_doubt: bool) -> bool {
-        let (from, to) = (window * 1_000, window * 1_000 + 1_000);
-        self.silences.iter().filter(|it| it.start < to && from < self.doubted(it).end).all(|silence| {
-            let paces =
-                [250, 1_000, 2_000, 4_000, 20_000].map(|ms| self.pace(silence.start - ms..silence.start));
-            let resumed = from.max(silence.end);
-            let is_made_up = |pace: f64| silence.end <= from && self.pace(silence.start..from) >= 0.9 * pace;
-            let is_usual = |pace: f64| states_its_doubt && self.pace(resumed..resumed + 1_000) <= 1.25 * pace;
-            paces.into_iter().any(|pace| is_made_up(pace) || is_usual(pace))
-        })
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use floodwall_flow::Format;
 
-use crate::detector::{blocked_at, crossed_at, evidence};
+use crate::detector::{Evidence, blocked_at, crossed_at, evidence, fullest};
 use crate::rig::{Counted, FLOW_FORMATS, Rig, START};
 use crate::stamps::{self, among_others};
 use crate::wire::{Head, Item, encode};
@@ -274,4 +274,22 @@ fn every_one_of_20_000_floods_whose_records_have_only_an_end_is_blocked() {
         });
         assert_eq!(blocked.count() as u64, HOSTS, "records {period} ms apart");
     }
+}
+
+/// No record has its start, so flows of any length send these bytes. Only the router's timeout tells them apart.
+#[test]
+fn long_flows_that_expire_in_turn_with_no_start_send_a_flood_which_is_blocked_unless_the_timeout_is_set() {
+    let ends = || (20_000..22_000).step_by(10);
+    let truth = |length: i64| Vec::from_iter(ends().map(|end| Evidence::exact(end - length, end, end, 4)));
+    assert_eq!([0, 10_000].map(|length| fullest(truth(length)).0.round()), [400.0, 80.0]);
+
+    let is_blocked = |timeout: u32| {
+        let mut rig = among_others(Format::Ipfix, Some((16, 153, 8)));
+        rig.configure(|router| router.active_timeout_s = timeout.try_into().ok());
+        for end in ends() {
+            stamps::export_from(rig.run_to(end), 900_000 + end as u32, (0, START + end), 4, |_| ());
+        }
+        blocked_at(evidence(rig.run_to(25_000)), 200.0).is_some()
+    };
+    assert_eq!([0, 10].map(is_blocked), [true, false]);
 }

@@ -443,27 +443,6 @@ impl Run {
         (delay(after) - delay(before) - steps.sum::<i64>()).abs() <= self.mix.unseen()
     }
 
-    /// An sFlow agent whose traffic rose to 0.75 times a limit as it fell silent sends the same bytes as one that has caught
-    /// up and is then flooded `from`. This is when the two differ: the mean since the silence is over that. By the agent's
-    /// clock a step ahead is a silence too.
-    pub(crate) fn outgrows_any_backlog(&self, from: i64, worth: i64) -> i64 {
-        let samples = self.truth();
-        let outgrows = |&(at, fault): &(i64, Fault)| {
-            let (length, skipped) = match fault {
-                Fault::Stall { length, .. } => (length, 0),
-                Fault::Step { by: by @ 1..=3_000 } => (by, by),
-                _ => return None,
-            };
-            let is_near = self.mix.format == Format::Sflow && from < at - skipped + 4 * length;
-            let since = samples.iter().filter(|sample| is_near && sample.end >= at);
-            let is_over = |(sample, count): &(&Evidence, i64)| {
-                sample.end >= from && count * 4_000 > 3 * worth * (sample.at - at + skipped)
-            };
-            since.zip(1..).find(is_over).map(|(sample, _)| sample.at).filter(|_| at <= from)
-        };
-        self.mix.faults.iter().filter_map(outgrows).max().unwrap_or(0)
-    }
-
     /// An sFlow path that becomes slower near a flood's start sends the same bytes as an agent that stalls while its
     /// uptime stands still. These are the victim's samples read that way: spread evenly from the silence to `flood`'s end.
     pub(crate) fn read_as_a_backlog(&self, flood: Range<i64>) -> Option<Vec<Evidence>> {
@@ -482,22 +461,6 @@ impl Run {
                 if sample.end < flood.end { (silence, end, end) } else { (stamp, stamp, stamp) };
         }
         Some(samples)
-    }
-
-    /// The victim's samples as a twin has them whose clock kept its time, and whose traffic paused in place of a steady
-    /// step ahead. Whole seconds show at most that such a step came between two ticks, and never where the traffic then was.
-    pub(crate) fn read_as_stamped(&self) -> Option<Vec<Evidence>> {
-        let is_hidden = self.mix.is_steady && self.mix.format == Format::Ipfix;
-        let (at, by) = self.mix.steps().find(|(_, by)| is_hidden && *by > 0)?;
-        let first_arrival = self.mix.arrival(self.sends_around(at).1);
-        let stamp = |sample: Evidence| {
-            let has_stepped =
-                |time| if self.mix.stamps_at_export { sample.at >= first_arrival } else { time >= at };
-            let [start, end] =
-                [sample.start, sample.end].map(|time| time + by * i64::from(has_stepped(time)));
-            Evidence { start, end, ..sample }
-        };
-        Some(self.truth().into_iter().map(stamp).collect())
     }
 
     /// The victim's samples in true time, as they arrived.

@@ -7,9 +7,8 @@ use std::ops::Range;
 use std::panic::resume_unwind;
 
 use floodwall_flow::Format;
-use floodwall_wire::alarm::SLICE_MS;
 
-use crate::detector::{Evidence, blocked_at, crossed_at, evidence};
+use crate::detector::{blocked_at, crossed_at, evidence};
 use crate::doubts::check_all_count;
 use crate::mix::{Dice, END, FAULTS, FOLLOWED_IN, Fault, Mix, Run, STEADY};
 use crate::rig::Counted;
@@ -72,14 +71,8 @@ fn check_blocked_in(run: &Run, worth: i64, (from, due): (i64, i64), what: &str) 
     }
 }
 
-struct Miss {
-    why: String,
-    /// A steady IPFIX clock's step ahead has stretched the flood until chance explains its stamps.
-    is_stretched: bool,
-}
-
 /// Checks that a flood which ends is blocked within three seconds of its records arriving.
-fn check_burst(mix: &Mix, dice: &mut Dice, worth: i64, eighths: i64, length: i64) -> Result<(), Miss> {
+fn check_burst(mix: &Mix, dice: &mut Dice, worth: i64, eighths: i64, length: i64) -> Result<(), String> {
     let near_a_fault = mix.faults.first().map(|(at, _)| at + dice.roll(-3_000..4_000));
     let from = near_a_fault.filter(|_| dice.roll(0..4) > 0).unwrap_or_else(|| dice.roll(430..FAULTS.end));
     let (run, what) = flood(mix, dice, worth, eighths, from, length);
@@ -87,16 +80,8 @@ fn check_burst(mix: &Mix, dice: &mut Dice, worth: i64, eighths: i64, length: i64
     if twin.is_some_and(|samples| blocked_at(samples, worth as f64).is_none()) {
         return Ok(());
     }
-    // A steady router is believed. Its stamps must prove the flood wherever its clock's error puts them among the slices.
-    let may_be_chance = |stamped: Vec<Evidence>| {
-        let moved = |by| {
-            stamped.iter().map(|it| Evidence { start: it.start + by, end: it.end + by, ..*it }).collect()
-        };
-        (0..SLICE_MS).any(|by| blocked_at(moved(by), worth as f64).is_none())
-    };
     let of_flood = run.truth().into_iter().filter(|sample| sample.start < from + length);
     check_blocked_in(&run, worth, (from, of_flood.map(|sample| sample.at).max().unwrap() + 3_000), &what)
-        .map_err(|why| Miss { why, is_stretched: run.read_as_stamped().is_some_and(may_be_chance) })
 }
 
 #[test]
@@ -107,7 +92,7 @@ fn twice_a_limit_for_two_seconds_is_blocked_through_delays_that_keep_its_times()
 pub(crate) fn check_two_seconds(dice: &mut Dice) -> Result<(), String> {
     let mix = if dice.roll(0..4) == 0 { Mix::draw_steady(dice) } else { Mix::draw_delayed(dice) };
     let worth = dice.pick(&[20, 20, 100, 800]);
-    check_burst(&mix, dice, worth, 16, 2_000).map_err(|miss| miss.why)
+    check_burst(&mix, dice, worth, 16, 2_000)
 }
 
 #[test]
@@ -137,16 +122,7 @@ fn one_and_a_half_times_a_limit_for_one_second_is_blocked_at_any_phase() {
     for_each_seed(0..200, check_one_second);
 }
 
-/// It leaves out the stretched bursts, which are a known issue.
 pub(crate) fn check_one_second(dice: &mut Dice) -> Result<(), String> {
-    play_one_second(dice).or_else(|miss| if miss.is_stretched { Ok(()) } else { Err(miss.why) })
-}
-
-pub(crate) fn check_any_one_second(dice: &mut Dice) -> Result<(), String> {
-    play_one_second(dice).map_err(|miss| miss.why)
-}
-
-fn play_one_second(dice: &mut Dice) -> Result<(), Miss> {
     let mix = Mix::draw_steady(dice);
     let worth = dice.pick(&[100, 145, 150, 800]);
     check_burst(&mix, dice, worth, 12, 1_000)
@@ -162,7 +138,7 @@ fn check_lasting(mix: &Mix, dice: &mut Dice, from: impl FnOnce(&mut Dice) -> i64
         let overlaps = disturbance.start < due && disturbance.end > from - mix.flow_ms;
         due + if overlaps && !mix.is_steady { disturbance.end - disturbance.start } else { 0 }
     });
-    check_blocked_in(&run, worth, (from, due.max(run.outgrows_any_backlog(from, worth) + 1_000)), &what)
+    check_blocked_in(&run, worth, (from, due), &what)
 }
 
 #[test]

@@ -6,8 +6,8 @@ use crate::agents::check_flood_after_flood;
 use crate::caches::{check_burst, check_cache_that_steps, check_steady_cache, check_steady_records};
 use crate::mix::Dice;
 use crate::mixes::{
-    check_any_one_second, check_disturbed_windows, check_lasting_when_disturbed, check_nine_tenths,
-    check_one_second, check_prompt_detection, check_steady_windows, check_three_quarters, check_two_seconds,
+    check_disturbed_windows, check_lasting_when_disturbed, check_nine_tenths, check_one_second,
+    check_prompt_detection, check_steady_windows, check_three_quarters, check_two_seconds,
 };
 use crate::worlds::check_in_any_trouble;
 
@@ -49,7 +49,7 @@ replay! {
     a_small_step_ahead_is_no_late_turn: check_one_second(32_000_126, Sflow);
     a_burst_as_an_agent_begins_is_blocked: check_one_second(50_002_217);
     a_new_caches_first_round_hides_no_burst: check_one_second(50_001_759);
-    known_issue_one_second_is_blocked_though_a_step_stretches_it: check_any_one_second(44_002_920, Ipfix) => "blocked at None";
+    known_issue_one_second_is_blocked_though_a_step_stretches_it: check_one_second(44_002_920, Ipfix) => "blocked at None";
     known_issue_a_lasting_flood_is_blocked_in_time_12019644: check_lasting_when_disturbed(12_019_644) => "due at";
     a_lasting_flood_is_blocked_in_time_12016829: check_lasting_when_disturbed(12_016_829);
     known_issue_a_lasting_flood_is_blocked_in_time_10013992: check_lasting_when_disturbed(10_013_992) => "due at";
@@ -159,6 +159,8 @@ replay! {
     known_issue_an_agents_flood_is_blocked_in_delayed_turns: check_in_any_trouble(14_667) => "MissedAt20";
     known_issue_complete_windows_are_right_7469: check_disturbed_windows(7_469) => "was placed at";
     known_issue_complete_windows_are_right_6820: check_in_any_trouble(6_820) => "(Window,";
-    known_issue_prompt_sflow_leaves_windows_right_after_two_stalls: check_disturbed_windows(90_019_620) => "was placed at";
+    prompt_sflow_leaves_windows_right_after_two_stalls: check_disturbed_windows(90_019_620);
+    known_issue_a_lasting_flood_is_blocked_in_time_in_a_drain: check_lasting_when_disturbed(130_000_268, Sflow) => "due at";
+    known_issue_a_lasting_flood_is_blocked_in_time_after_a_drain: check_lasting_when_disturbed(130_000_191, Sflow) => "due at";
     known_issue_prompt_sflow_leaves_windows_right_in_a_thin_streams_delay: check_in_any_trouble(19_831) => "(Window,";
 }

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use floodwall_flow::Format;
 
 use crate::mix::Dice;
-use crate::{caches, cancels, mixes, worlds};
+use crate::{caches, cancels, mixes, rationed, worlds};
 
 type Check = (&'static str, fn(&mut Dice) -> Result<(), String>);
 
@@ -31,8 +31,9 @@ const OTHERS: &[Check] = &[
     ("cancels", cancels::check_step_beside_a_fault),
     ("agents", worlds::check_agent),
     ("starved", worlds::check_starved),
+    ("rationed", rationed::check_innocent),
+    ("rationed_flood", rationed::check_flood),
     ("agent_stalls", cancels::play_agent),
-    ("stretched_burst", mixes::check_any_one_second),
     ("cache_burst", caches::check_burst),
     ("cache_steps", caches::check_cache_that_steps),
     ("uneven_steps", caches::check_uneven_step),

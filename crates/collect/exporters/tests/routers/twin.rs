@@ -1,11 +1,11 @@
 //! The steady IPFIX router that sends the same bytes as one whose faults cancel in its headers.
 //!
 //! Its clock never steps, its path keeps its delay to within 100 ms, it is over any stall, and it sends no flow before
-//! that has ended. Its traffic passed when its stamps say, so a flood among them is owed its block within a second.
+//! that has ended. Its traffic passed when its stamps say, so a flood that beats chance is owed its block within a second.
 
 use floodwall_flow::Format;
 
-use crate::detector::Evidence;
+use crate::detector::{Evidence, blocked_at};
 use crate::mix::{FOLLOWED_IN, STEADY};
 use crate::wire::{Head, Item, encode};
 
@@ -26,14 +26,10 @@ impl Sent {
 
 /// Whether a steady router that pauses for up to `timer` is owed a block near the one `at`, and sends these datagrams too
 /// until both have been made. Only the traffic counts that passed when it had been steady for five seconds.
-pub(crate) fn is_owed(
-    sent: &[Sent],
-    timer: i64,
-    at: i64,
-    proved_at: impl Fn(Vec<Evidence>) -> Option<i64>,
-) -> bool {
+pub(crate) fn is_owed(sent: &[Sent], timer: i64, at: i64, worth: f64) -> bool {
     (at..=at + 2_000).step_by(100).any(|until| {
-        traffic(sent, timer, until).and_then(&proved_at).is_some_and(|owed_at| owed_at + 1_000 <= until)
+        let owed_at = traffic(sent, timer, until).and_then(|flows| blocked_at(flows, worth));
+        owed_at.is_some_and(|owed_at| owed_at + 1_000 <= until)
     })
 }
 

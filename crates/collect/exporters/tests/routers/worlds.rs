@@ -2,7 +2,6 @@
 //!
 //! `MIXES=FIRST..END` runs other seeds than the usual ones, and `ONLY=Turns` or `ONLY=TurnsDrain` some rows of the table.
 
-use std::cell::LazyCell;
 use std::ops::Range;
 
 use floodwall_flow::Format;
@@ -39,11 +38,9 @@ enum Wrong {
     Window,
     /// Three quarters of a limit are blocked, as the flood that sends the same must be.
     TwinBlocked,
-    /// A complete window is wrong, but right for the undisturbed agent that sends the same.
-    TwinsWindow,
 }
 
-const WRONGS: [Wrong; 9] = [
+const WRONGS: [Wrong; 8] = [
     Wrong::ThreeQuartersCross,
     Wrong::NineTenthsCross,
     Wrong::RandomBlocked,
@@ -52,7 +49,6 @@ const WRONGS: [Wrong; 9] = [
     Wrong::BurstMissed,
     Wrong::Window,
     Wrong::TwinBlocked,
-    Wrong::TwinsWindow,
 ];
 
 struct Trial {
@@ -84,14 +80,13 @@ impl Trial {
     fn play_innocents(&mut self, dice: &mut Dice) {
         let begins = dice.roll(0..2) * self.near_a_fault(dice);
         let (rig, truth, twin) = self.play(dice, false, move |now| if now < begins { 0 } else { 200 });
-        let crosses = |load: f64| move |samples| crossed_at(samples, 200.0 / load);
-        self.judge(Wrong::ThreeQuartersCross, &rig, &twin, crosses(0.75));
-        self.wrongs.extend(crosses(0.899)(evidence(&rig)).map(|at| (Wrong::NineTenthsCross, at)));
-        self.judge_windows(&rig, &truth, &twin);
+        self.judge(Wrong::ThreeQuartersCross, &rig, &twin, 200.0 / 0.75, crossed_at);
+        self.wrongs.extend(crossed_at(evidence(&rig), 200.0 / 0.899).map(|at| (Wrong::NineTenthsCross, at)));
+        self.judge_windows(&rig, &truth);
 
         let worth = dice.pick(&[20, 48, 100]);
         let (rig, _, twin) = self.play(dice, true, move |_| worth * 3 / 4);
-        self.judge(Wrong::RandomBlocked, &rig, &twin, |samples| blocked_at(samples, worth as f64));
+        self.judge(Wrong::RandomBlocked, &rig, &twin, worth as f64, blocked_at);
     }
 
     /// Also returns a way to the run's twin. Only an sFlow agent that stalls is granted one.
@@ -109,7 +104,7 @@ impl Trial {
         })
     }
 
-    fn judge_windows(&mut self, rig: &Rig, truth: &[Truth], twin: impl Fn(&Rig) -> Option<Twin>) {
+    fn judge_windows(&mut self, rig: &Rig, truth: &[Truth]) {
         let is_complete = |window: &i64| WINDOWS.contains(window) && rig.reasons(*window).is_empty();
         self.complete_windows = WINDOWS.filter(is_complete).count();
         let allowed = 150 + if self.world.format() == Format::NetflowV9 { 0 } else { self.world.timer };
@@ -119,7 +114,6 @@ impl Trial {
         let mut sends = Vec::from_iter(truth.iter().map(|it| it.sent).filter(|sent| *sent < FIRST_FAULT));
         sends.sort_unstable();
         let pause = sends.windows(2).map(|pair| pair[1] - pair[0]).fold(self.world.timer, i64::max);
-        let (twin, mut misplaced) = (LazyCell::new(|| twin(rig)), Vec::new());
         for (&Truth { end: time, unshown, .. }, window, at) in places {
             let stated = rig.stated_precision(at, self.world.format(), pause);
             let exact = (allowed - STEADY + unshown).max(50 + stated);
@@ -133,35 +127,28 @@ impl Trial {
             // Its own window is right without it if it might have counted next door.
             let depth = off_from(own + (window - own).signum());
             let lacks = is_wrong(own) && depth > stated.max(50);
-            for it in [is_wrong(window).then_some(window), lacks.then_some(own)].into_iter().flatten() {
-                let is_stated = if it == own { depth } else { off } <= 50 + rig.precisions[&it];
-                let is_twins = twin.as_ref().is_some_and(|twin| match self.trouble {
-                    Trouble::Starve => twin.is_undisturbed(it, is_stated),
-                    _ => twin.is_faultless(it),
-                });
-                let wrong = if is_twins { Wrong::TwinsWindow } else { Wrong::Window };
-                if misplaced.iter().all(|(earlier, _)| *earlier != wrong) {
-                    misplaced.push((wrong, time));
-                }
+            if is_wrong(window) || lacks {
+                return self.wrongs.push((Wrong::Window, time));
             }
         }
-        self.wrongs.extend(misplaced);
     }
 
-    /// A block is the twin's if that one's flood is proved too, within the second that a block may take.
+    /// A block is the twin's only if the samples that have come by then prove that one's flood, against chance too.
     fn judge(
         &mut self,
         wrong: Wrong,
         rig: &Rig,
         twin: impl Fn(&Rig) -> Option<Twin>,
-        proved_at: impl Fn(Vec<Evidence>) -> Option<i64>,
+        worth: f64,
+        found_at: fn(Vec<Evidence>, f64) -> Option<i64>,
     ) {
-        let Some(at) = proved_at(evidence(rig)) else { return };
+        let Some(at) = found_at(evidence(rig), worth) else { return };
         let owed =
             if self.trouble == Trouble::Starve { Twin::evidence } else { Twin::evidence_after_counters };
-        let owed_at = twin(rig).and_then(|twin| proved_at(owed(&twin)));
-        let is_twins = owed_at.is_some_and(|owed_at| owed_at <= at + 1_000)
-            || is_owed(&rig.routers[0].sent, self.world.timer, at, proved_at);
+        let owed_at = twin(rig).and_then(|twin| blocked_at(owed(&twin), worth));
+        let is_twins = owed_at
+            .is_some_and(|owed| blocked_at(evidence(rig), worth).is_none_or(|at| owed <= at))
+            || is_owed(&rig.routers[0].sent, self.world.timer, at, worth);
         self.wrongs.push((if is_twins { Wrong::TwinBlocked } else { wrong }, at));
     }
 
@@ -196,7 +183,7 @@ impl Trial {
         let slack = if is_sflow { self.world.timer } else { 0 };
         match wrong {
             Wrong::ThreeQuartersCross | Wrong::RandomBlocked | Wrong::Window => true,
-            Wrong::TwinBlocked | Wrong::TwinsWindow => false,
+            Wrong::TwinBlocked => false,
             Wrong::NineTenthsCross => is_steady,
             Wrong::MissedAt20 => keeps_its_times && slack <= 300,
             Wrong::MissedFrom100 => keeps_its_times && slack <= 1_300,
@@ -266,24 +253,29 @@ fn agents_that_long_runs_have_found_keep_the_promises() {
     for_each_seed([90_001_675, 90_002_298, 90_010_606].into_iter(), check_in_any_trouble);
 }
 
-/// An even drain is granted less than a starved agent. But one of these keeps a pace that chance had lifted, and the other
-/// holds its samples for a second, as a steady agent may. So their twins' windows are undisturbed too.
-#[test]
-fn the_windows_of_an_even_drain_that_does_not_show_are_its_twins() {
-    for_each_seed([90_004_049, 90_007_256].into_iter(), |dice| {
-        let (kind, trouble) = (dice.pick(&KINDS), dice.pick(&TROUBLES));
-        let (world, trouble) = (World::draw(dice, kind, trouble), Trouble::Starve);
-        let mut trial = Trial { world, trouble, wrongs: Vec::new(), complete_windows: 0, blocked_in: None };
-        trial.play_innocents(dice);
-        assert!(trial.wrongs.iter().all(|(wrong, _)| *wrong != Wrong::TwinBlocked));
-        trial.verdict()
-    });
-}
-
 #[test]
 #[should_panic(expected = "2 failed")]
 fn known_issue_slow_turns_leave_complete_windows_right() {
     for_each_seed([90_014_718, 90_015_845].into_iter(), check_in_any_trouble);
+}
+
+/// One keeps a pace that chance had lifted, and the other holds its samples for a second, as a steady agent may.
+#[test]
+#[should_panic(expected = "2 failed")]
+fn known_issue_a_hidden_backlog_is_in_no_complete_window() {
+    for_each_seed([90_004_049, 90_007_256].into_iter(), check_in_any_trouble);
+}
+
+#[test]
+#[should_panic(expected = "[(Window, 18507)]")]
+fn known_issue_a_hidden_backlog_of_a_starved_agent_is_in_no_complete_window() {
+    Trial::run(&mut Dice::new(35 << 24 | 5_355), Kind::Turns, Trouble::Starve).verdict().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "[(Window, 18951)]")]
+fn known_issue_a_hidden_backlog_of_a_prompt_agent_is_in_no_complete_window() {
+    Trial::run(&mut Dice::new(52_000_690), Kind::Sflow, Trouble::Starve).verdict().unwrap();
 }
 
 /// No twin excuses these.
@@ -295,7 +287,6 @@ fn a_starved_agent_blocks_nobody_though_its_stall_has_seemed_over() {
         if is_blocked { Err(format!("{:?}: {:?}", trial.wrongs, trial.world)) } else { trial.verdict() }
     };
     let seeds = [
-        35 << 24 | 5_355,
         35 << 24 | 5_492,
         50_000_147,
         52_000_262,
@@ -307,7 +298,7 @@ fn a_starved_agent_blocks_nobody_though_its_stall_has_seemed_over() {
         60_001_056,
     ];
     for_each_seed(seeds.into_iter(), |dice| check(dice, Kind::Turns));
-    for_each_seed([50_000_156, 52_000_690].into_iter(), |dice| check(dice, Kind::Sflow));
+    for_each_seed([50_000_156].into_iter(), |dice| check(dice, Kind::Sflow));
 }
 
 /// Prints all that goes wrong, promised or not. The seeds that break a promise go to standard error.
