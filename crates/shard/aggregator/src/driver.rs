@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use floodwall_alarm::Outcome;
 use floodwall_archive::{Archive, Inquiry, Surroundings};
 use floodwall_model::{Instant, NodeName, Role};
 use floodwall_node::{Env, Frame, Input, Net, RuleSet, Uplink};
@@ -13,11 +14,12 @@ use floodwall_wire::query::{Answer, Query, Reply, Request};
 use floodwall_wire::replica::Exchange;
 use rand::Rng;
 use serde::Serialize;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::answers::Answers;
 use crate::drafts::Drafts;
 use crate::turns::{Turn, Turns};
-use crate::{Metrics, Now, Output, Replica};
+use crate::{Errand, Metrics, Now, Output, Replica};
 
 /// How often detection runs when nothing arrives. Deltas that come every 25 ms leave no need to wake for it.
 const DETECT: Duration = Duration::from_millis(30);
@@ -54,6 +56,8 @@ struct Driver {
     drafts: Drafts,
     answers: Answers,
     turns: Turns<(NodeName, Query)>,
+    /// What other threads have judged. Each subject has at most one.
+    errands: (UnboundedSender<Errand<Outcome>>, UnboundedReceiver<Errand<Outcome>>),
     /// The one job that adds sketches up holds a clone.
     summarising: Arc<()>,
     /// What each collector last knew of its exporters. It asks again when it has restarted, perhaps on an empty disk.
@@ -96,6 +100,7 @@ pub async fn run(env: Env) {
             drafts,
             answers,
             turns,
+            errands: unbounded_channel(),
             summarising,
             rosters,
             started,
@@ -178,6 +183,7 @@ impl Driver {
             self.replica.set_behind(busy_for >= self.turns.behind_after(now.instant));
             tokio::select! {
                 biased;
+                Some(errand) = self.errands.1.recv() => self.handle_errands(errand),
                 input = self.uplink.next() => self.handle(input),
                 // Yielding lets the connections read, so an inbox that is empty after it means time to spare.
                 () = tokio::task::yield_now(), if is_probing => idle_at = self.now().instant,
@@ -213,6 +219,14 @@ impl Driver {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    fn handle_errands(&mut self, first: Errand<Outcome>) {
+        self.replica.handle_errand(first, self.now());
+        while let Ok(next) = self.errands.1.try_recv() {
+            self.replica.handle_errand(next, self.now());
+        }
+        self.flush();
     }
 
     /// Handles what waits in the inbox. False if time ran out.
@@ -396,6 +410,10 @@ impl Driver {
                     drop(self.uplink.env.disk.compute(move || {
                         net.broadcast_role(Role::Controller, &Message::Evidence(mending.read(&counts)));
                     }));
+                }
+                Output::Judge(errand) => {
+                    let back = self.errands.0.clone();
+                    drop(self.uplink.env.disk.compute(move || drop(back.send(errand.run()))));
                 }
                 Output::Sibling(to, exchange) => {
                     net.send(&to, &Message::Replica(exchange));

@@ -22,7 +22,7 @@ use floodwall_model::{Epoch, Instant, Time};
 pub use driver::run;
 pub use metrics::Metrics;
 pub use readings::Mending;
-pub use replica::{Output, Replica};
+pub use replica::{Errand, Output, Replica};
 
 /// One moment on both clocks.
 #[derive(Clone, Copy, Debug)]

@@ -11,6 +11,7 @@ use ipnet::IpNet;
 /// For this long after a rule has changed, its matches may yet be chosen afresh on the traffic that they hit.
 pub(crate) const UNSETTLED: Duration = Duration::from_secs(2);
 
+#[derive(Clone)]
 pub(crate) struct Ruling {
     /// Its floods' coarse classes, and the finer matches for those.
     pub(crate) classes: ClassSet,

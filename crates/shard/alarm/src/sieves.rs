@@ -3,6 +3,7 @@
 use floodwall_model::{Epoch, Plans, Sieve, Time};
 
 /// Each plan's first second and its sieve, oldest first.
+#[derive(Clone)]
 pub(crate) struct Sieves(Vec<(Epoch, Sieve)>);
 
 impl Sieves {

@@ -6,6 +6,7 @@ use floodwall_wire::alarm::Alarm;
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::gap::Awaited;
 
+use super::errands::errands;
 use super::{Output, Replica};
 use crate::Now;
 use crate::dual::Doubled;
@@ -60,7 +61,15 @@ impl Replica {
                 self.detector.count_spare_signs(collector);
             }
         }
-        let crossings = self.detector.poll_crossings();
+        let (crossings, dossiers) = self.detector.poll_judgements();
+        self.send_crossings(self.rules_version, crossings);
+        self.outputs.extend(errands(None, self.rules_version, dossiers));
+        self.recall_past();
+        self.outputs.extend(self.detector.poll_watch().map(|watch| Output::Watch(None, watch)));
+        self.look_out(now).into_iter().chain(self.detector.due()).min()
+    }
+
+    pub(super) fn send_crossings(&mut self, rules_version: u64, crossings: Vec<Crossing>) {
         if !crossings.is_empty() {
             self.metrics.crossings.inc_by(self.detector.take_new_proofs());
             // A total's targets may be other shards'.
@@ -69,14 +78,8 @@ impl Replica {
             };
             let proofs = crossings.iter().filter(|crossing| !crossing.is_refit() && is_here(crossing));
             proofs.for_each(|crossing| self.readings.floods.handle_proof(crossing));
-            self.outputs.push_front(Output::Evidence(Evidence::Crossings {
-                rules_version: self.rules_version,
-                crossings,
-            }));
+            self.outputs.push_front(Output::Evidence(Evidence::Crossings { rules_version, crossings }));
         }
-        self.recall_past();
-        self.outputs.extend(self.detector.poll_watch().map(|watch| Output::Watch(None, watch)));
-        self.look_out(now).into_iter().chain(self.detector.due()).min()
     }
 
     /// Tells the detector what some targets had before their collectors lost their past.

@@ -5,6 +5,7 @@ use floodwall_model::{Crossing, Lookout, NodeName, Time};
 use floodwall_wire::alarm::Alarm;
 use floodwall_wire::evidence::Evidence;
 
+use super::errands::errands;
 use super::{Output, Replica};
 use crate::Now;
 
@@ -49,16 +50,18 @@ impl Replica {
     pub(super) fn look_out(&mut self, now: Now) -> Option<Time> {
         let each = self.lookouts.iter_mut().filter_map(|(lookout, detector)| {
             detector.handle_time(now.time);
-            let crossings = detector.poll_crossings().into_iter();
-            let crossings = Vec::from_iter(crossings.map(|it| Crossing { level: lookout.level(), ..it }));
-            if !crossings.is_empty() {
-                let evidence = Evidence::Crossings { rules_version: self.rules_version, crossings };
-                self.outputs.push_back(Output::Evidence(evidence));
-            }
+            let (crossings, dossiers) = detector.poll_judgements();
+            self.outputs.extend(sightings(lookout, self.rules_version, crossings));
+            self.outputs.extend(errands(Some(lookout), self.rules_version, dossiers));
             self.outputs
                 .extend(detector.poll_watch().map(|watch| Output::LookoutWatch(None, lookout, watch)));
             detector.due()
         });
         each.min()
     }
+}
+
+pub(super) fn sightings(lookout: Lookout, rules_version: u64, crossings: Vec<Crossing>) -> Option<Output> {
+    let crossings = Vec::from_iter(crossings.into_iter().map(|it| Crossing { level: lookout.level(), ..it }));
+    (!crossings.is_empty()).then_some(Output::Evidence(Evidence::Crossings { rules_version, crossings }))
 }

@@ -2,6 +2,7 @@
 
 mod alarms;
 mod deltas;
+mod errands;
 mod exchange;
 mod lookouts;
 mod minutes;
@@ -15,7 +16,7 @@ mod tick;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use floodwall_alarm::{Detector, Lookouts};
+use floodwall_alarm::{Detector, Dossier, Lookouts};
 use floodwall_archive::{Draft, Late, WindowCounts};
 use floodwall_model::{Epoch, Instant, Lookout, NodeName, Plan, Plans, Role, ShardId, Suspicion, Time};
 use floodwall_sketch::Snapshot;
@@ -25,6 +26,7 @@ use floodwall_wire::evidence::Evidence;
 use floodwall_wire::replica::{Exchange, WindowCopy};
 use rangemap::RangeSet;
 
+pub use self::errands::Errand;
 use crate::dual::Arbiter;
 use crate::readings::{Mending, Readings};
 use crate::siblings::Siblings;
@@ -51,6 +53,8 @@ pub enum Output {
     },
     /// For another thread, and from there for every controller.
     Mend(Mending, Snapshot),
+    /// For another thread, and from there for [`Replica::handle_errand`].
+    Judge(Errand<Dossier>),
     /// For the archive: by minute, windows that are not expected to change again.
     Rested(Vec<(Epoch, Vec<WindowCounts>)>),
     /// For the archive: a minute whose windows have settled, or have changed since.

@@ -72,6 +72,16 @@ impl Carriers {
         });
     }
 
+    /// What is known of one target.
+    pub(super) fn of(&self, target: IpNet) -> Self {
+        let stretches = self.stretches.iter().map(|Stretch { start, collectors, weights }| {
+            let keys = collectors.iter().map(|collector| key(target, *collector));
+            let weights = keys.filter_map(|key| Some((key, *weights.get(&key)?))).collect();
+            Stretch { start: *start, collectors: collectors.clone(), weights }
+        });
+        Self { stretches: stretches.collect(), carried: self.carried }
+    }
+
     /// A collector's part of a target's traffic up to some time. If it `may_have_any`, it has an even part of a target
     /// that had next to no traffic.
     pub(super) fn part(&self, target: IpNet, collector: CollectorId, until: Time, may_have_any: bool) -> f64 {

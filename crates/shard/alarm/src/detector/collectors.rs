@@ -20,7 +20,7 @@ const HOLE_MS: i64 = 1000;
 /// How long a break in a collector's alarms is remembered, and how many are.
 const BREAKS: (i64, usize) = (180_000, 16);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct AlarmStream {
     sequence: Option<u32>,
     pub(super) read_at: Time,
@@ -64,6 +64,7 @@ fn note_break(breaks: &mut VecDeque<Range<Time>>, new: Range<Time>, now: Time) {
     breaks.push_back(joined.map_or(new.start, |earlier| earlier.start.min(new.start))..new.end);
 }
 
+#[derive(Clone)]
 pub(super) struct Collectors {
     streams: Vec<AlarmStream>,
     /// The start of slice zero.

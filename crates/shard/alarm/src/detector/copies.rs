@@ -97,7 +97,7 @@ pub enum Relation {
 /// The pairs of feeds of which more is known than is presumed.
 pub type Relations = BTreeMap<(Feed, Feed), Relation>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Heard {
     /// Its newest time of sending: now, at the last ageing and at the one before.
     sent: [Option<Slice>; 3],
@@ -106,7 +106,7 @@ struct Heard {
 }
 
 /// How a feed stands to the others.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Standing {
     /// Those that may have the same records, each with how much later than there this one may have them.
     rivals: SmallVec<[(Feed, Slice); 1]>,
@@ -116,7 +116,7 @@ struct Standing {
     elders: Vec<Feed>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Copies {
     feeds: BTreeMap<Feed, Heard>,
     /// The feeds that may have a copy. It is kept up as feeds and relations change, since every reading of a log needs it.

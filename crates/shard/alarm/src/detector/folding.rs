@@ -56,6 +56,7 @@ impl Detector {
         }
         let is_needed = |track: &Track| {
             now < track.warm_until
+                || track.away.is_some()
                 || track.due.is_some_and(|due| due <= now)
                 || now.ms_since(track.asked.1) < WARM_MS && !self.collectors.have_answered(track.asked.0, now)
                 || track.proved.iter().any(Option::is_some)

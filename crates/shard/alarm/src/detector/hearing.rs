@@ -5,6 +5,7 @@
 //!
 //! No alarm is read during a batch, so its cost is bounded twice. It is filled by what its targets have lately cost. And it is
 //! dealt into *hands*, each of which stops once it has cost far more than that. Neither depends on how many threads there are.
+//! A target that is too much for a batch gets a [dossier](super::dossier).
 
 use std::cmp::Reverse;
 
@@ -13,9 +14,10 @@ use ipnet::IpNet;
 use itertools::Itertools;
 
 use super::agenda::{Kind, Turn, USUAL_COST};
+use super::dossier::{Basis, Subject};
 use super::track::Track;
 use super::{Detector, WORK_PER_POLL, meter};
-use crate::{TARGETS, spread};
+use crate::{TARGETS, is_host, spread};
 
 /// A batch has this weight at most: usually, and in haste, when a poll has only one.
 const BATCH: [usize; 2] = [768, 8];
@@ -67,10 +69,18 @@ impl Detector {
             batch.sort_by_key(|turn| Reverse(turn.target.prefix_len()));
             for alike in batch.chunk_by(|one, next| one.target.prefix_len() == next.target.prefix_len()) {
                 let mut hearings = alike.iter().filter_map(|turn| self.open(*turn)).collect_vec();
+                for hearing in hearings.extract_if(.., |hearing| self.needs_dossier(hearing)).collect_vec() {
+                    self.tree.nodes[&hearing.target].track = Some(hearing.track.stand_in(self.now));
+                    self.add_dossier(&[hearing.target], Subject::Target(hearing.into()));
+                }
                 self.hear(&mut hearings);
                 let unheard = hearings.extract_if(.., |hearing| hearing.cost.is_none()).collect_vec();
                 unheard.into_iter().rev().for_each(|hearing| self.adjourn(hearing));
-                hearings.into_iter().for_each(|hearing| self.close(hearing, &mut found));
+                for hearing in hearings {
+                    (self.work, self.cost) =
+                        (self.work + hearing.work, self.cost + hearing.cost.unwrap_or(0));
+                    self.close(hearing, &mut found);
+                }
             }
         }
         found
@@ -95,8 +105,7 @@ impl Detector {
         spread(&mut hands, 1, |hand| {
             let mut overspent = 0;
             for hearing in hand {
-                let tests = meter::measure(|| self.judge(hearing));
-                overspent += hearing.cost.insert(tests + hearing.work).saturating_sub(hearing.track.cost);
+                overspent += self.hear_one(hearing).saturating_sub(hearing.track.cost);
                 if overspent >= OVERSPENT {
                     break;
                 }
@@ -104,8 +113,59 @@ impl Detector {
         });
     }
 
+    /// Returns its cost.
+    pub(super) fn hear_one(&self, hearing: &mut Hearing) -> usize {
+        let tests = meter::measure(|| self.judge(hearing));
+        *hearing.cost.insert(tests + hearing.work)
+    }
+
+    fn needs_dossier(&self, Hearing { target, track, .. }: &Hearing) -> bool {
+        !is_host(*target)
+            && !self.leaves_unproved(*target, track)
+            && !self.is_resting(track)
+            && self.is_bulky(&[*target], track.cost)
+    }
+
+    /// The outcome is void if the target's own rule or a plan has changed since.
+    pub(super) fn take_back_target(
+        &mut self,
+        mut hearing: Hearing,
+        basis: &Basis,
+        found: &mut Vec<Crossing>,
+    ) {
+        let (target, now) = (hearing.target, self.now);
+        let holds = self.has_plans_of(basis) && self.has_rule_of(basis, target);
+        let is_overtaken = !self.ruled_since(basis, target).is_empty();
+        let Some(stand_in) = self.tree.track(target) else { return };
+        let Some(away) = stand_in.away.take_if(|away| away.since == basis.at) else { return };
+        if holds {
+            let track = &mut hearing.track;
+            track.follow(stand_in);
+            (track.due, track.recalled) = (stand_in.due, std::mem::take(&mut stand_in.recalled));
+            if stand_in.is_quiet != away.was_quiet {
+                (track.is_quiet, track.loud_at) = (stand_in.is_quiet, stand_in.loud_at);
+            }
+            if away.is_due || track.due.is_some() {
+                track.unjudged_from = track.unjudged_from.min(stand_in.unjudged_from);
+            }
+            track.proved.iter_mut().flatten().for_each(|proved| proved.is_overtaken |= is_overtaken);
+            self.close(hearing, found);
+        }
+        let Some(track) = self.tree.track(target) else { return };
+        let due =
+            away.added.iter().filter_map(|(share, is_backfill, at)| track.add(share, *is_backfill, *at));
+        if let Some(due) = due.chain((away.is_due || !holds).then_some(now)).min() {
+            self.agenda.add(target, track, due.max(now));
+        }
+    }
+
     fn open(&mut self, turn: Turn) -> Option<Hearing> {
-        let mut track = self.tree.nodes.get_mut(&turn.target)?.track.take()?;
+        let place = &mut self.tree.nodes.get_mut(&turn.target)?.track;
+        if let Some(away) = &mut place.as_mut()?.away {
+            away.is_due = true;
+            return None;
+        }
+        let mut track = place.take()?;
         track.is_hurried = turn.kind == Kind::Calm && self.now.ms_since(turn.due) >= OVERDUE_MS;
         let (found, work, new_proofs, repeats, has_other_proofs, forgets_past, again_at) = Default::default();
         Some(Hearing {
@@ -132,7 +192,6 @@ impl Detector {
         let (target, cost) = (hearing.target, hearing.cost.unwrap_or(0));
         let track = self.tree.nodes[&target].track.insert(hearing.track);
         track.note_cost(cost);
-        (self.work, self.cost) = (self.work + hearing.work, self.cost + cost);
         hearing.again_at.into_iter().for_each(|due| self.agenda.add(target, track, due));
         self.recall.handle_judged(target, track, self.collectors.whole_from);
         hearing.repeats.into_iter().for_each(|due| self.agenda.add_repeat(target, due));

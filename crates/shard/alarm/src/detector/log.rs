@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use floodwall_wire::alarm::Tag;
 use ipnet::IpNet;
@@ -38,6 +38,7 @@ thread_local! {
 }
 
 /// The past of a log's prefix, or of a narrower one that may have to be set aside.
+#[derive(Clone)]
 struct Past {
     to: IpNet,
     shares: Vec<Share>,
@@ -52,8 +53,8 @@ pub(super) struct Log {
     /// How many of them there were at each of the last foldings, the oldest first.
     marks: [usize; RECENT_FOLDS - 1],
     outline: Mutex<Option<Box<Outline>>>,
-    /// In the order of their prefixes.
-    past: Vec<Past>,
+    /// In the order of their prefixes. A copy of the log shares it until it changes.
+    past: Arc<Vec<Past>>,
     folds: u8,
     /// Some of the past before this slice has been forgotten early.
     pub(super) forgot_before: Option<Slice>,
@@ -63,7 +64,25 @@ pub(super) struct Log {
     pub(super) refused: Refused,
 }
 
+impl Clone for Log {
+    fn clone(&self) -> Self {
+        Self {
+            recent: self.recent.clone(),
+            outline: Mutex::default(),
+            past: self.past.clone(),
+            short: self.short.clone(),
+            refused: self.refused.clone(),
+            ..*self
+        }
+    }
+}
+
 impl Log {
+    /// How many pieces and shares it has.
+    pub(super) fn len(&self) -> usize {
+        self.recent.len() + self.past.iter().map(|past| past.shares.len()).sum::<usize>()
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.recent.is_empty() && self.past.is_empty()
     }
@@ -137,7 +156,7 @@ impl Log {
 
     /// Nothing in it is known to get past the rules any longer.
     pub(super) fn unmark(&mut self) {
-        let past = self.past.iter_mut().flat_map(|past| &mut past.shares);
+        let past = Arc::make_mut(&mut self.past).iter_mut().flat_map(|past| &mut past.shares);
         for Share { tag, .. } in self.recent.iter_mut().map(|piece| &mut piece.share).chain(past) {
             *tag = tag.marked(false, tag.is_hit());
         }
@@ -145,7 +164,7 @@ impl Log {
 
     /// Forgets the past of all that lies inside a prefix.
     pub(super) fn forget(&mut self, prefix: IpNet) {
-        let forgotten = self.past.extract_if(.., |past| prefix.contains(&past.to));
+        let forgotten = Arc::make_mut(&mut self.past).extract_if(.., |past| prefix.contains(&past.to));
         self.forgot_before = self.forgot_before.max(forgotten.map(|past| past.end).max());
     }
 
@@ -165,8 +184,9 @@ impl Log {
         self.marks = [self.marks[1] - due, self.recent.len()];
         self.folds = (self.folds + 1) % FOLDS_PER_COARSENING;
         if self.folds == 0 {
-            self.past.iter_mut().for_each(|past| past.coarsen(now));
-            self.past.retain(|past| !past.shares.is_empty());
+            let parts = Arc::make_mut(&mut self.past);
+            parts.iter_mut().for_each(|past| past.coarsen(now));
+            parts.retain(|past| !past.shares.is_empty());
             self.short.remove(Slice::MIN..now - HORIZON);
         }
         if self.recent.len() < self.recent.capacity() / 4 {
@@ -184,13 +204,14 @@ impl Log {
             let blur = ([share.slack, share.margin], share.caution);
             *sums.entry((part_of(&piece), start, end, blur, share.kind())) += share.amount();
         }
+        let parts = Arc::make_mut(&mut self.past);
         for ((to, start, end, ([slack, margin], caution), kind), amount) in sums.entries().iter().copied() {
-            let place = self.past.binary_search_by_key(&to, |past| past.to).unwrap_or_else(|place| {
-                self.past.reserve_exact(1);
-                self.past.insert(place, Past { to, shares: Vec::new(), end });
+            let place = parts.binary_search_by_key(&to, |past| past.to).unwrap_or_else(|place| {
+                parts.reserve_exact(1);
+                parts.insert(place, Past { to, shares: Vec::new(), end });
                 place
             });
-            self.past[place].push(Share {
+            parts[place].push(Share {
                 slack,
                 margin,
                 caution,

@@ -53,6 +53,7 @@ const UNDERSTATED: u16 = Fingerprint::WHOLE_SHARE / 10;
 const DESCRIBED: (i64, u8) = (600, 3);
 
 /// A proof that has yet to get its fingerprint.
+#[derive(Clone)]
 pub(super) struct Unfitted {
     pub(super) span: Range<Slice>,
     /// It is of what gets past a rule's matches, in classes that the rule has already.

@@ -9,6 +9,7 @@ mod choice;
 mod collectors;
 mod copies;
 mod customers;
+mod dossier;
 mod excerpts;
 mod filing;
 mod folding;
@@ -53,6 +54,7 @@ use self::agenda::Agenda;
 use self::carriers::Carriers;
 use self::collectors::Collectors;
 pub use self::copies::{Feed, Relation, Relations};
+pub use self::dossier::{Dossier, Outcome};
 pub use self::reading::Seen;
 use self::series::Slice;
 pub use self::shapes::Shapes;
@@ -82,7 +84,7 @@ const LAST_SLICE: Slice = 1 << 28;
 /// Finds the floods of one shard.
 ///
 /// Call [`Self::handle_time`] before anything else that happens at a new moment. After each batch of alarms, and when
-/// [`Self::due`] says, call [`Self::poll_crossings`] and then [`Self::poll_watch`].
+/// [`Self::due`] says, call [`Self::poll_judgements`] and then [`Self::poll_watch`].
 pub struct Detector {
     plans: Plans,
     /// The plan in force, under which everything is judged.
@@ -127,6 +129,8 @@ pub struct Detector {
     /// The alarm in hand is stale, so the floods that are proved already are not logged.
     is_skipping: bool,
     aged_at: Time,
+    /// Those that the poll in hand has made.
+    dossiers: Vec<Dossier>,
     new_proofs: u64,
     work: usize,
     cost: usize,
@@ -134,15 +138,24 @@ pub struct Detector {
 
 impl Detector {
     pub fn new(plans: Plans, now: Time) -> Self {
+        let (plan, sieves) = (plans.at(now.epoch()), Sieves::new(&plans));
+        Self {
+            tree: Tree::new(plan),
+            customers: customers::Customers::new(plan),
+            ..Self::empty(plans, sieves, now)
+        }
+    }
+
+    fn empty(plans: Plans, sieves: Sieves, now: Time) -> Self {
         let plan = plans.at(now.epoch()).clone();
         Self {
             warmth: Warmth::default(),
             carriers: Carriers::default(),
-            tree: Tree::new(&plan),
-            customers: customers::Customers::new(&plan),
+            tree: Tree::default(),
+            customers: Default::default(),
             earlier_plans: Vec::new(),
             shard: None,
-            sieves: Sieves::new(&plans),
+            sieves,
             sifted_at: Time(i64::MIN),
             sifted_from: Slice::MIN,
             plan,
@@ -168,6 +181,7 @@ impl Detector {
             mutes_until: None,
             is_skipping: false,
             aged_at: now,
+            dossiers: Vec::new(),
             new_proofs: 0,
             work: 0,
             cost: 0,
@@ -335,7 +349,7 @@ impl Detector {
         std::mem::take(&mut self.new_proofs)
     }
 
-    /// About how many shares and slices its judgements have read so far.
+    /// About how many shares and slices its judgements have read so far, but for those of dossiers.
     pub fn work(&self) -> usize {
         self.work
     }
@@ -373,8 +387,16 @@ impl Detector {
             .min()
     }
 
-    /// Judges what may have crossed a limit. A crossing comes again, ever more rarely, until a rule answers it.
+    /// [`Self::poll_judgements`] for a caller that has only one thread.
     pub fn poll_crossings(&mut self) -> Vec<Crossing> {
+        let (mut found, dossiers) = self.poll_judgements();
+        dossiers.into_iter().for_each(|dossier| found.append(&mut self.handle_outcome(dossier.judge())));
+        found
+    }
+
+    /// Judges what may have crossed a limit. A crossing comes again, ever more rarely, until a rule answers it. Each dossier's
+    /// outcome must come back, since its subject is not judged meanwhile.
+    pub fn poll_judgements(&mut self) -> (Vec<Crossing>, Vec<Dossier>) {
         self.file();
         let mut found = self.judge_due();
         self.fit(&mut found);
@@ -392,7 +414,7 @@ impl Detector {
             self.spares.warmth.forget_old(self.now);
         }
         self.fold_logs();
-        found
+        (found, std::mem::take(&mut self.dossiers))
     }
 }
 

@@ -20,6 +20,7 @@ use crate::{HORIZON, SECOND};
 const COMING_MS: i64 = 500;
 
 /// A plan that has been replaced.
+#[derive(Clone)]
 pub(super) struct Earlier {
     plan: Arc<Plan>,
     /// The first second of the next.

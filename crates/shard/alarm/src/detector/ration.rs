@@ -22,7 +22,7 @@ const LONGEST_REST_MS: [i64; 2] = [400, 2000];
 /// A replica learns that its ration has ended only by doing more. It first counts and answers again, and stays in haste for this long.
 const HASTE_MS: i64 = 5000;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Ration {
     pub(super) is_on: bool,
     hasty_until: Time,
@@ -93,6 +93,15 @@ impl Detector {
     /// Whether a target is left to a sibling.
     pub(super) fn leaves(&self, target: IpNet) -> bool {
         self.is_in_haste() && self.plan.customers.row_around(target).is_some_and(|row| self.leaves_row(row))
+    }
+
+    /// The same if it has no proof of its own to repeat.
+    pub(super) fn leaves_unproved(&self, target: IpNet, track: &Track) -> bool {
+        self.leaves(target) && track.proved.iter().all(Option::is_none)
+    }
+
+    pub(super) fn is_resting(&self, track: &Track) -> bool {
+        self.ration.is_on && self.now < track.not_before
     }
 
     /// A row's logs may lack any sum that came before this.

@@ -24,7 +24,7 @@ const RUNS_APART: Slice = 8 * SECOND;
 const ROUNDING: f64 = 1e-3;
 
 /// The latest run of slices in which a log has been refused spare copies, because totals may hold their records.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Refused(Option<Range<Slice>>);
 
 impl Refused {

@@ -64,6 +64,7 @@ impl Test {
 }
 
 /// A crossing that no rule has answered.
+#[derive(Clone)]
 pub(super) struct Proved {
     pub(super) crossing: Crossing,
     pub(super) repeat_at: Time,
@@ -74,6 +75,7 @@ pub(super) struct Proved {
     pub(super) peaks: [f64; Class::ALL.len()],
 }
 
+#[derive(Clone)]
 pub(super) struct Track {
     pub(super) level: Level,
     /// What its rule matches.
@@ -124,6 +126,18 @@ pub(super) struct Track {
     pub(super) is_hurried: bool,
     /// By how many seconds' worth its arrivals were ahead of its limit, and when.
     surplus: (f32, Time),
+    pub(super) away: Option<Box<Away>>,
+}
+
+/// What has happened to a track since its [dossier](super::dossier) was made.
+#[derive(Clone, Default)]
+pub(super) struct Away {
+    pub(super) since: Time,
+    pub(super) was_quiet: bool,
+    /// The arguments of each call to [`Track::add`].
+    pub(super) added: Vec<(Share, bool, Time)>,
+    /// It has fallen due for another reason.
+    pub(super) is_due: bool,
 }
 
 impl Track {
@@ -157,7 +171,22 @@ impl Track {
             cost: 0,
             is_hurried: false,
             surplus: (0.0, now),
+            away: None,
         }
+    }
+
+    /// What stays in its place while it is judged on another thread.
+    pub(super) fn stand_in(&self, now: Time) -> Self {
+        Self {
+            away: Some(Box::new(Away { since: now, was_quiet: self.is_quiet, ..Away::default() })),
+            ..self.clone()
+        }
+    }
+
+    /// Takes over what has been asked of the collectors for its stand-in.
+    pub(super) fn follow(&mut self, stand_in: &Self) {
+        (self.asked, self.since) = (stand_in.asked, stand_in.since);
+        self.warm_until = self.warm_until.max(stand_in.warm_until);
     }
 
     /// A cheap judgement may lie between two dear ones, and a hurried one says little of a full one.
@@ -210,6 +239,10 @@ impl Track {
     /// Notes a new piece. Returns when the target must be judged, if it must.
     #[inline]
     pub(super) fn add(&mut self, share: &Share, is_backfill: bool, now: Time) -> Option<Time> {
+        if let Some(away) = &mut self.away {
+            away.added.push((*share, is_backfill, now));
+            return None;
+        }
         let load = self.scale.load(share.tag.class(), share.sums);
         if Slice::from(share.length) > 2 * SECOND && load >= HEAVY_FLOW {
             let next_record_ms = i64::from(Slice::from(share.length).min(HORIZON) / SECOND) * 1000;

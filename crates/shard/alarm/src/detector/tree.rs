@@ -29,6 +29,7 @@ const CELL_BITS: u8 = 13;
 /// A host or a subnet whose recent pieces hold this much of a second at its limit has a past of its own.
 const HEAVY: f32 = 0.4;
 
+#[derive(Clone)]
 pub(super) struct Node {
     pub(super) log: Log,
     /// The prefix of the row that owns its traffic.
@@ -88,11 +89,42 @@ fn narrower(set: &BTreeSet<IpNet>, target: IpNet) -> impl Iterator<Item = IpNet>
     after.into_iter().flatten().copied().take_while(move |prefix| target.contains(prefix))
 }
 
+/// The entries in and around some prefixes.
+fn near<T: Clone>(all: &BTreeMap<IpNet, T>, prefixes: &[IpNet]) -> BTreeMap<IpNet, T> {
+    let each = prefixes.iter().filter(|_| !all.is_empty()).flat_map(|prefix| {
+        let around = std::iter::successors(prefix.supernet(), IpNet::supernet);
+        let inside = all.range(prefix..).take_while(move |(it, _)| prefix.contains(*it));
+        around.filter_map(|it| all.get_key_value(&it)).chain(inside)
+    });
+    each.map(|(prefix, value)| (*prefix, value.clone())).collect()
+}
+
 impl Tree {
     pub(super) fn new(plan: &Plan) -> Self {
         let mut tree = Self::default();
         tree.set_spared(plan);
         tree
+    }
+
+    /// All that the traffic of some prefixes is read from.
+    pub(super) fn copy_of(&self, prefixes: &[IpNet]) -> Self {
+        let listed = prefixes.iter().flat_map(|prefix| {
+            std::iter::successors(Some(*prefix), IpNet::supernet).chain(narrower(&self.order, *prefix))
+        });
+        let order: BTreeSet<IpNet> = listed.filter(|prefix| self.find(*prefix).is_some()).collect();
+        Self {
+            nodes: order.iter().map(|prefix| (*prefix, self.nodes[prefix].clone())).collect(),
+            places: order.iter().copied().zip(0..).collect(),
+            promoted: order.intersection(&self.promoted).copied().collect(),
+            order,
+            new: Vec::new(),
+            rules: near(&self.rules, prefixes),
+            fine: near(&self.fine, prefixes),
+            spared: near(&self.spared, prefixes),
+            dissolved: self.dissolved.iter().map(|(rows, until)| (near(rows, prefixes), *until)).collect(),
+            copies: self.copies.clone(),
+            ..*self
+        }
     }
 
     pub(super) fn set_spared(&mut self, plan: &Plan) {

@@ -4,6 +4,7 @@ mod admission;
 mod caches;
 mod chance;
 mod customers;
+mod dossiers;
 mod excerpts;
 mod exports;
 mod floods;

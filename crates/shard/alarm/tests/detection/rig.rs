@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_alarm::{Detector, Forwarder};
+use floodwall_alarm::{Detector, Dossier, Forwarder};
 use floodwall_model::*;
 use floodwall_sketch::{Sample, Treatment};
 use floodwall_wire::alarm::Watch;
@@ -112,6 +112,9 @@ pub(crate) struct Shard {
     pub(crate) stale_ms: i64,
     /// The replica has time for only one poll in so many milliseconds.
     pub(crate) poll_ms: Option<i64>,
+    /// How long another thread takes over a dossier.
+    pub(crate) dossier_ms: i64,
+    pub(crate) dossiers: VecDeque<(Time, Dossier)>,
     /// When the first collector dies.
     pub(crate) dead_from: Time,
     pub(crate) dead_until: Time,
@@ -180,6 +183,8 @@ impl Shard {
             divides: false,
             stale_ms: 0,
             poll_ms: None,
+            dossier_ms: 0,
+            dossiers: VecDeque::new(),
             dead_from: Time(i64::MAX),
             dead_until: Time(i64::MAX),
             restarts: Vec::new(),
@@ -406,7 +411,12 @@ impl Shard {
         }
         let mut crossings = Vec::new();
         for _ in 0..self.poll_ms.map_or(4, |ms| usize::from(now.0 % ms == 0)) {
-            crossings.extend(self.detector.poll_crossings());
+            let (found, dossiers) = self.detector.poll_judgements();
+            crossings.extend(found);
+            self.dossiers.extend(dossiers.into_iter().map(|it| (now.plus_ms(self.dossier_ms), it)));
+            while let Some((_, dossier)) = self.dossiers.pop_front_if(|(due, _)| *due <= now) {
+                crossings.extend(self.detector.handle_outcome(dossier.judge()));
+            }
         }
         for target in self.detector.poll_lost_past().into_iter().flat_map(|(_, targets)| targets) {
             self.detector.handle_past(target, self.window.iter().copied());

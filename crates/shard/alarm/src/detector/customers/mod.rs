@@ -17,8 +17,10 @@ use ipnet::IpNet;
 use itertools::Itertools;
 
 use super::choice::Choice;
+use super::dossier::{Basis, Subject};
 use super::series::Slice;
 use super::track::{TRIAL_MS, Track};
+use super::tree::Tree;
 use super::{Detector, WORK_PER_POLL, meter};
 use crate::HORIZON;
 use crate::scale::Scale;
@@ -39,7 +41,8 @@ pub(super) struct Customers {
 }
 
 /// One whose rows are watched.
-struct Customer {
+#[derive(Clone)]
+pub(super) struct Customer {
     limit: Limit,
     /// Never empty.
     rows: Vec<RowId>,
@@ -82,8 +85,20 @@ impl Customers {
         Some((row(rows.first()?).limits.total()?, rows, prefixes))
     }
 
+    /// Only the floors of the rows that have logs in some prefixes.
+    pub(super) fn floors_in(&self, prefixes: &[IpNet], tree: &Tree) -> Self {
+        let nodes = prefixes.iter().filter(|_| !self.floors.is_empty()).flat_map(|it| tree.inside(*it));
+        let floors = nodes.filter_map(|node| Some((node.row, *self.floors.get(&node.row)?))).collect();
+        Self { floors, ..Self::default() }
+    }
+
     pub(super) fn due(&self) -> Option<Time> {
-        self.watched.values().map(|customer| customer.due).min()
+        self.at_hand().map(|(_, customer)| customer.due).min()
+    }
+
+    /// Those that no other thread is judging.
+    fn at_hand(&self) -> impl Iterator<Item = (&String, &Customer)> {
+        self.watched.iter().filter(|(_, customer)| customer.track.away.is_none())
     }
 
     /// A customer's rule has begun or widened. Picks that did not count on it are made afresh, if they are still needed.
@@ -172,26 +187,62 @@ impl Detector {
 
     /// Judges those that are due, up to one poll's work, and lets go of those that have cooled.
     pub(super) fn judge_customers(&mut self, found: &mut Vec<Crossing>) {
-        let due = self.customers.watched.iter().filter(|(_, customer)| customer.due <= self.now);
+        let due = self.customers.at_hand().filter(|(_, customer)| customer.due <= self.now);
         let (due, mut work) = (due.map(|(name, customer)| (customer.due, name.clone())).sorted(), 0);
         for (_, name) in due {
             let mut customer = self.customers.watched.remove(&name).expect("it is listed");
-            let picked = customer.picks.len();
-            let tests = meter::measure(|| work += self.judge_customer(&mut customer, found));
-            work += tests;
-            customer.due = customer.due.plus_ms(REST_MS * (tests / meter::ALLOWANCE).min(4) as i64);
-            self.new_proofs += customer.picks.len().saturating_sub(picked) as u64;
-            let is_needed = self.now < customer.track.warm_until
-                || !(customer.picks.is_empty() && customer.ruled.is_empty())
-                || !self.collectors.have_answered(customer.track.asked.0, self.now);
-            if is_needed {
-                self.customers.watched.insert(name, customer);
-            } else {
-                customer.prefixes.iter().for_each(|prefix| self.watchlist.remove(*prefix));
+            if self.is_bulky(&customer.prefixes, customer.track.cost) {
+                let track = customer.track.stand_in(self.now);
+                let stand_in = Customer { track, ..customer.clone() };
+                self.add_dossier(&stand_in.prefixes, Subject::Customer(name.clone(), customer.into()));
+                self.customers.watched.insert(name, stand_in);
+                break;
             }
+            let picked = customer.picks.len();
+            let cost = self.hear_customer(&mut customer, found);
+            (work, self.cost) = (work + cost, self.cost + cost);
+            self.new_proofs += customer.picks.len().saturating_sub(picked) as u64;
+            self.keep_if_needed(name, customer);
             if work >= WORK_PER_POLL {
                 break;
             }
         }
+    }
+
+    /// Returns its cost.
+    pub(super) fn hear_customer(&self, customer: &mut Customer, found: &mut Vec<Crossing>) -> usize {
+        let mut work = 0;
+        let tests = meter::measure(|| work = self.judge_customer(customer, found));
+        customer.due = customer.due.plus_ms(REST_MS * (tests / meter::ALLOWANCE).min(4) as i64);
+        customer.track.note_cost(work + tests);
+        work + tests
+    }
+
+    fn keep_if_needed(&mut self, name: String, customer: Customer) {
+        let is_needed = self.now < customer.track.warm_until
+            || !(customer.picks.is_empty() && customer.ruled.is_empty())
+            || !self.collectors.have_answered(customer.track.asked.0, self.now);
+        if is_needed {
+            self.customers.watched.insert(name, customer);
+        } else {
+            customer.prefixes.iter().for_each(|prefix| self.watchlist.remove(*prefix));
+        }
+    }
+
+    /// Returns false if the outcome is void, because a plan has changed since.
+    pub(super) fn take_back_customer(&mut self, name: &str, mut customer: Customer, basis: &Basis) -> bool {
+        let holds = self.has_plans_of(basis);
+        let Some(stand_in) = self.customers.watched.get_mut(name) else { return false };
+        if stand_in.track.away.take_if(|away| away.since == basis.at).is_none() || !holds {
+            return false;
+        }
+        self.new_proofs += customer.picks.len().saturating_sub(stand_in.picks.len()) as u64;
+        customer.track.follow(&stand_in.track);
+        customer.ruled = std::mem::take(&mut stand_in.ruled);
+        customer.forget_unnamed(basis.at);
+        customer.due = customer.due.plus_ms(self.now.ms_since(basis.at));
+        self.customers.watched.remove(name);
+        self.keep_if_needed(name.into(), customer);
+        true
     }
 }

@@ -16,6 +16,12 @@ const NAMED_MS: i64 = 20_000;
 const LOOK_OUT_MS: i64 = 200;
 const GONE_MS: i64 = 5000;
 
+impl Customer {
+    pub(super) fn forget_unnamed(&mut self, now: Time) {
+        self.ruled.retain(|_, named_at| now.ms_since(*named_at) < NAMED_MS);
+    }
+}
+
 impl Detector {
     /// Takes the targets that have rules for their customers' totals, which are then read.
     pub fn handle_ruled_for_totals(&mut self, targets: &[IpNet]) {
@@ -55,7 +61,7 @@ impl Detector {
     /// Holds a total's rules at once if its flood is back. Its next reading would come too late to keep them from ending.
     pub(super) fn hold_if_back(&self, customer: &mut Customer, found: &mut Vec<Crossing>) {
         let (now, present) = (self.now, self.slice(self.now));
-        customer.ruled.retain(|_, named_at| now.ms_since(*named_at) < NAMED_MS);
+        customer.forget_unnamed(now);
         if customer.ruled.is_empty() || now.ms_since(customer.looked_at) < LOOK_OUT_MS {
             return;
         }
