@@ -97,6 +97,8 @@ struct Collector {
     streams: BTreeMap<Incarnation, DeltaStream>,
     /// Since then its deltas have come promptly and in order, and it has had no others to send.
     unbroken_since: Instant,
+    /// Its last delta said that it has some of an earlier incarnation's.
+    has_earlier: bool,
     /// It has let go of the deltas from before this minute.
     kept_from: Epoch,
     awaited: Vec<Awaited>,
@@ -121,6 +123,7 @@ impl Streams {
             name: name.clone(),
             streams: BTreeMap::new(),
             unbroken_since: Instant::default(),
+            has_earlier: false,
             kept_from: Epoch::MIN,
             awaited,
             exporters: BTreeMap::new(),
@@ -165,6 +168,7 @@ impl Streams {
             && self.is_current(id, now.instant)
             && !delta.kept.has_earlier;
         let collector = &mut self.collectors[usize::from(id)];
+        collector.has_earlier = delta.kept.has_earlier;
         if !is_unbroken {
             collector.unbroken_since = now.instant;
         }
@@ -241,6 +245,10 @@ impl Streams {
     /// Since when this replica has had all that a collector has sent to any. `None` if that may not be so now.
     pub(crate) fn unbroken_since(&self, id: CollectorId, now: Instant) -> Option<Instant> {
         self.is_current(id, now).then_some(self.collectors[usize::from(id)].unbroken_since)
+    }
+
+    pub(crate) fn may_keep_earlier(&self, id: CollectorId, now: Instant) -> bool {
+        !self.is_current(id, now) || self.collectors[usize::from(id)].has_earlier
     }
 
     /// Whether it could send deltas that this replica has not merged.

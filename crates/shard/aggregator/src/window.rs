@@ -160,6 +160,8 @@ pub(crate) struct Window {
     pub(crate) was_taken_back: bool,
     /// When both siblings last said that they had just as much of it, and had never known it complete.
     pub(crate) alike_at: Option<Instant>,
+    /// The collectors that have outlived their part of it: no replica had their close, and they had none left to send.
+    pub(crate) lost_by: Vec<CollectorId>,
     /// Until when it is shown as open, if it is neither partial nor replicated. `None` while a slow exporter holds it.
     open_until: Option<Instant>,
     pub(crate) lacks: Vec<Lack>,
@@ -188,6 +190,7 @@ impl Window {
             was_shown_complete: false,
             was_taken_back: false,
             alike_at: None,
+            lost_by: Vec::new(),
             open_until: Some(ends_at + GRACE),
             lacks: Vec::new(),
             changed_at: now,

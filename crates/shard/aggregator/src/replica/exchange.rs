@@ -13,7 +13,8 @@ use rangemap::RangeSet;
 use super::{Output, Replica};
 use crate::Now;
 use crate::siblings::Handicap;
-use crate::window::Window;
+use crate::streams::Unclosed;
+use crate::window::{Lack, Window};
 
 /// A window that has not changed for this long should be the same on every replica.
 const STEADY: Duration = Duration::from_secs(1);
@@ -90,7 +91,8 @@ impl Replica {
     }
 
     /// The windows that all three replicas once lacked alike, and for which no collector has sent anything since. Two siblings
-    /// that restart together cannot otherwise know that they had not completed them just before.
+    /// that restart together cannot otherwise know that they had not completed them just before. If a collector had lost its part
+    /// by then, nothing that comes later can complete the window, unless that collector returns on an older disk.
     fn never_complete(&mut self, now: Now) -> RangeSet<Epoch> {
         let unbroken_since = |ids: &[_]| {
             ids.iter().try_fold(self.started.instant, |all, id| {
@@ -108,7 +110,17 @@ impl Replica {
         {
             window.alike_at = window.alike_at.max(self.siblings.alike_at(epoch, window.standing()));
             let since = by_plan[&self.plans.at(epoch).version].filter(|_| takes_resends);
-            if since.is_some_and(|since| Some(since.max(window.changed_at)) <= window.alike_at) {
+            let is_unchanged =
+                since.is_some_and(|since| Some(since.max(window.changed_at)) <= window.alike_at);
+            let absent =
+                window.lacks.iter().filter(|lack| matches!(lack, Lack::Unclosed(_, Unclosed::NotListening)));
+            let mut absent = absent.filter_map(Lack::collector);
+            if is_unchanged {
+                window.lost_by = absent.clone().collect();
+            }
+            let is_lost =
+                |id| window.lost_by.contains(&id) && !self.streams.may_keep_earlier(id, now.instant);
+            if is_unchanged || absent.any(is_lost) {
                 never.insert(epoch..epoch + 1);
             }
         }

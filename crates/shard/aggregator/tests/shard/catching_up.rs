@@ -131,3 +131,19 @@ async fn a_replica_that_does_not_hear_a_collector_cannot_say_that_its_siblings_c
     let reply = standing_after_two_restarts(|shard| shard.collectors[0].reaches = vec!["a", "b"]).await;
     assert!(matches!(reply, Reply::Unavailable(_)), "{reply:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_a_collector_missed_is_served_after_two_whole_machines_have_restarted() {
+    let reply =
+        standing_after_two_restarts(|shard| (0..2).for_each(|nth| shard.restart_collector(nth))).await;
+    assert!(matches!(&reply, Reply::Standing(standing) if standing.status == Status::Partial), "{reply:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_collector_that_returns_on_an_older_disk_may_have_completed_a_window_that_it_had_lost() {
+    let reply = standing_after_two_restarts(|shard| {
+        shard.restart_collector(0);
+        shard.collectors[0].has_earlier = true;
+    });
+    assert!(matches!(reply.await, Reply::Unavailable(_)));
+}

@@ -85,6 +85,8 @@ pub(crate) struct Collector {
     totals: BTreeMap<Epoch, Count>,
     pub(crate) sent: Vec<Delta>,
     pub(crate) running: bool,
+    /// It says that it has an earlier incarnation's deltas.
+    pub(crate) has_earlier: bool,
     /// How far its true time is ahead.
     pub(crate) skew_ms: i64,
     /// The replicas that its deltas reach. It resends nothing by itself.
@@ -127,6 +129,7 @@ impl Collector {
             totals: BTreeMap::new(),
             sent: Vec::new(),
             running: true,
+            has_earlier: false,
             skew_ms: 0,
             reaches: REPLICAS.to_vec(),
             flood: 0,
@@ -270,7 +273,7 @@ impl Collector {
         let mut delta = Delta {
             incarnation: self.incarnation,
             sequence: self.sent.len() as u64,
-            kept: Default::default(),
+            kept: floodwall_wire::delta::Kept { has_earlier: self.has_earlier, ..Default::default() },
             read_at: now,
             first_window: self.first_window,
             seen_through: now.plus_ms(-1000 * (self.wait - 1)),
