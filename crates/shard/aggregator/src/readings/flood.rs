@@ -19,6 +19,8 @@ use crate::streams::CollectorId;
 const USUAL_LOAD: f64 = 0.75;
 /// A router carries the flood once it brings this many times its usual traffic. Those that do not stay under the limit together.
 const RISE: f64 = 1.25;
+/// A target with so many logs takes too long to read for each attribution.
+const TOO_BROAD: usize = 1000;
 /// The carriers are told again this often, for controllers that have restarted.
 const RETOLD_SECONDS: Epoch = 16;
 
@@ -200,8 +202,9 @@ impl Flood {
         // Nobody knows whether a second was flooded if its records have only now come. But what a cut has kept back can be weighed.
         let is_late = epoch < sources.epoch - DUE_SECONDS;
         let was_cut = || (epoch..=epoch + DUE_SECONDS).any(is_unheard);
+        let is_weighed = || was_cut() && sources.detector.breadth(target, TOO_BROAD) < TOO_BROAD;
         let may_be_flooded = epoch <= self.known().1
-            || (is_late && (!was_cut() || self.load_with_unheard((target, epoch), sources) > USUAL_LOAD));
+            || (is_late && (!is_weighed() || self.load_with_unheard((target, epoch), sources) > USUAL_LOAD));
         let is_next = epoch == self.known().1 + 1;
         if (may_be_flooded || is_next) && self.onset.is_none_or(|onset| onset <= epoch) {
             let mark = collector_mark(sources.streams.name(collector));

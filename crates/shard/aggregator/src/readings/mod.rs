@@ -48,6 +48,8 @@ const POLLS: usize = 5;
 const MANY_PER_POLL: (usize, [usize; 2]) = (1024, [7, 20]);
 /// A replica that is behind makes no more than this.
 const FEWEST_PER_POLL: usize = 16;
+/// Looks at wide targets go through no more logs than this in a poll, on average.
+const LOGS_PER_POLL: usize = 2048;
 
 /// Whether a shard reads a target. The first reads one whose row has been removed, so that its rule can still go quiet.
 pub(crate) fn reads(shard: ShardId, plan: &Plan, target: IpNet) -> bool {
@@ -85,13 +87,24 @@ pub(crate) struct Readings {
     /// The seconds that are being read, each with the last target that has been.
     turns: VecDeque<(Epoch, Bound<IpNet>)>,
     per_poll: usize,
+    /// The logs that looks have gone through, and that polls have yet to make up for.
+    logs_owed: usize,
     reviewed_at: Instant,
 }
 
 impl Readings {
     pub(crate) fn new(now: Instant) -> Self {
-        let (floods, absences, read, turns) = Default::default();
-        Self { floods, absences, started_at: now, read, turns, per_poll: FEWEST_PER_POLL, reviewed_at: now }
+        let (floods, absences, read, turns, logs_owed) = Default::default();
+        Self {
+            floods,
+            absences,
+            started_at: now,
+            read,
+            turns,
+            per_poll: FEWEST_PER_POLL,
+            logs_owed,
+            reviewed_at: now,
+        }
     }
 
     /// `counted_part` tells how much of each exporter's records are no copies.
@@ -198,8 +211,17 @@ impl Readings {
 
     /// A second that has not had its turn needs no look.
     fn take_looks(&mut self, most: usize, windows: &Windows, sources: &Sources, read: &mut Read) {
-        let looks = std::iter::from_fn(|| self.floods.looks.pop_first());
-        let looks = Vec::from_iter(looks.filter(|(epoch, _)| self.read.contains_key(epoch)).take(most));
+        let mut looks = Vec::new();
+        self.logs_owed = self.logs_owed.saturating_sub(LOGS_PER_POLL);
+        while looks.len() < most
+            && self.logs_owed < LOGS_PER_POLL
+            && let Some((epoch, target)) = self.floods.looks.pop_first()
+        {
+            if self.read.contains_key(&epoch) {
+                self.logs_owed += sources.detector.breadth(target, usize::MAX) - 1;
+                looks.push((epoch, target));
+            }
+        }
         for of_second in looks.chunk_by(|one, other| one.0 == other.0) {
             let targets = Vec::from_iter(of_second.iter().map(|(_, target)| *target));
             self.read_second(of_second[0].0, (&targets, false), windows, sources, read);

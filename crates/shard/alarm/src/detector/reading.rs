@@ -94,6 +94,11 @@ impl Detector {
         by_class(shares.iter(), &busiest_span(&shares, target, row, &second).1)
     }
 
+    /// How many logs a reading of a target goes through, up to `most`.
+    pub fn breadth(&self, target: IpNet, most: usize) -> usize {
+        self.tree.count_inside(target, most)
+    }
+
     /// Sets whether a prefix stays watched however quiet it is, so that it can be read.
     pub fn set_reading(&mut self, target: IpNet, is_read: bool) {
         if is_read && self.read.insert(target) {

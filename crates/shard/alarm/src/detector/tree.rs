@@ -242,6 +242,10 @@ impl Tree {
         [target].into_iter().chain(narrower(&self.order, target)).filter_map(|prefix| self.nodes.get(&prefix))
     }
 
+    pub(super) fn count_inside(&self, target: IpNet, most: usize) -> usize {
+        [target].into_iter().chain(narrower(&self.order, target)).take(most).count()
+    }
+
     /// The prefixes whose logs can hold a target's traffic.
     pub(super) fn logs(&self, target: IpNet, row: &Row) -> impl Iterator<Item = (IpNet, &Node)> {
         let inside = [target].into_iter().chain(narrower(&self.order, target));
