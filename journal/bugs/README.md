@@ -443,6 +443,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A window was open again at a replica that had restarted](settled-window-opens-again.md)
 - [Slow disks stopped minutes being saved](slow-disks-stop-saves.md)
 - [One stalling replica stopped partial minutes being saved](stalling-replica-stops-saves.md)
+- [Partial windows were refused after two machines had restarted](partial-windows-refused-after-two-machines.md)
 - [A step back into a saved minute left a complete zero](step-back-into-a-saved-minute.md)
 - [A superseded minute was exported as complete](superseded-minute-exported-as-complete.md)
 - [A short list of protocols was below the truth](top-protocols-too-low.md)
