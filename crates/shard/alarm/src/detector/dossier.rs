@@ -15,8 +15,8 @@ use super::hearing::Hearing;
 use super::track::Test;
 use super::watchlist::Watchlist;
 
-/// A judgement of more shares than this is made on another thread: usually, and in haste. It may read each several times.
-const MOST_SHARES: [usize; 2] = [100_000, 12_000];
+/// A judgement of more shares than this is made on another thread. It may read each several times.
+const MOST_SHARES: usize = 100_000;
 /// Judging a share takes at least as long as copying so many.
 const COPIES: usize = 4;
 
@@ -72,7 +72,7 @@ impl Detector {
             }
         }
         let read = cost.clamp(unexplained, held);
-        read > MOST_SHARES[usize::from(self.is_in_haste())] && COPIES * read >= held
+        read > MOST_SHARES && COPIES * read >= held
     }
 
     /// The copy lacks the parts that no judgement reads.

@@ -119,11 +119,9 @@ impl Detector {
         *hearing.cost.insert(tests + hearing.work)
     }
 
+    /// On a ration, the copy and the other thread would take their time from the same ration, and more floods were late.
     fn needs_dossier(&self, Hearing { target, track, .. }: &Hearing) -> bool {
-        !is_host(*target)
-            && !self.leaves_unproved(*target, track)
-            && !self.is_resting(track)
-            && self.is_bulky(&[*target], track.cost)
+        !is_host(*target) && !self.is_in_haste() && self.is_bulky(&[*target], track.cost)
     }
 
     /// The outcome is void if the target's own rule or a plan has changed since.

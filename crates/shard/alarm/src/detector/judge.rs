@@ -65,10 +65,10 @@ impl Detector {
     pub(super) fn judge(&self, hearing: &mut Hearing) {
         let (target, now) = (hearing.target, self.now);
         let Some(row) = self.plan.customers.row_around(target) else { return };
-        if self.leaves_unproved(target, &hearing.track) {
+        if self.leaves(target) && hearing.track.proved.iter().all(Option::is_none) {
             return hearing.track.waits_since = Default::default();
         }
-        if self.is_resting(&hearing.track) {
+        if self.ration.is_on && now < hearing.track.not_before {
             return hearing.again_by(hearing.track.not_before);
         }
         let (unjudged_from, is_quiet) = (hearing.track.unjudged_from, hearing.track.is_quiet);

@@ -95,15 +95,6 @@ impl Detector {
         self.is_in_haste() && self.plan.customers.row_around(target).is_some_and(|row| self.leaves_row(row))
     }
 
-    /// The same if it has no proof of its own to repeat.
-    pub(super) fn leaves_unproved(&self, target: IpNet, track: &Track) -> bool {
-        self.leaves(target) && track.proved.iter().all(Option::is_none)
-    }
-
-    pub(super) fn is_resting(&self, track: &Track) -> bool {
-        self.ration.is_on && self.now < track.not_before
-    }
-
     /// A row's logs may lack any sum that came before this.
     pub(super) fn left_until(&self, row: &Row) -> Time {
         self.ration.left_at[place_of(row)]
