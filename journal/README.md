@@ -58,6 +58,7 @@ the sketch. The files follow the data's path.
 - [Proving a storm's victims from excerpts](excerpts.md)
 - [Blocking on half of the processor time](rations.md)
 - [Sharing a replica's time by cost](shares-of-time.md)
+- [Judging large targets on another thread](dossiers.md)
 - [Knowing that a window is complete, and catching up](completeness.md)
 - [A replica that is short of processor time](overload.md)
 - [Agreeing on a saved minute](minutes.md)

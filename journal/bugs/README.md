@@ -625,7 +625,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 ## Overload
 
-- [Behind odd routers, one look took seconds (partly mended)](one-look-took-seconds.md)
+- [Behind odd routers, one look took seconds](one-look-took-seconds.md)
+- [Short floods waited for a frozen site (not reproduced)](short-floods-waited-for-a-frozen-site.md)
 - [Innocent hosts near a low limit delayed every block by 10 s](busy-hosts-delayed-every-block.md)
 - [A third of the rows had no judge](rows-with-no-judge.md)
 - [A busy replica never repeated an unanswered proof](repeats-starved.md)
