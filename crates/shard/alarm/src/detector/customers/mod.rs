@@ -241,8 +241,12 @@ impl Detector {
         customer.ruled = std::mem::take(&mut stand_in.ruled);
         customer.forget_unnamed(basis.at);
         customer.due = customer.due.plus_ms(self.now.ms_since(basis.at));
+        let ruled = customer.prefixes.iter().flat_map(|prefix| self.ruled_since(basis, *prefix));
+        let is_own = |it: &IpNet| self.plan.customers.row_around(*it).is_some_and(|row| row.customer == name);
+        let ruled = ruled.filter(is_own).collect_vec();
         self.customers.watched.remove(name);
         self.keep_if_needed(name.into(), customer);
+        ruled.into_iter().for_each(|target| self.customers.handle_rule(name, target));
         true
     }
 }
