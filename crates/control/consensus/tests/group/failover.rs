@@ -350,3 +350,17 @@ async fn a_command_that_was_given_up_on_its_way_to_the_leader_never_follows_a_la
     sleep(Duration::from_secs(3)).await;
     assert_eq!(cluster.read_soon(leader).await, [2]);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "there is no leader yet"]
+async fn known_issue_an_election_on_disks_that_take_a_second_to_sync_ends_within_ten_seconds() {
+    let mut cluster = Cluster::running(3).await;
+    let leader = cluster.leader().await;
+    cluster.kill(leader);
+    for name in cluster.members.keys() {
+        cluster.world.set_disk_latency(name, Duration::from_secs(1));
+    }
+    sleep(Duration::from_secs(10)).await;
+    let has_leader = cluster.members.values().any(|member| member.standing().borrow().leadership.is_some());
+    assert!(has_leader, "there is no leader yet");
+}
