@@ -145,6 +145,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A flood of a dozen flows cost its whole protocol](few-flows-cost-the-protocol.md)
 - [A probe before a flood was taken for the service](probe-taken-for-the-service.md)
 - [A rule's collateral said 0 while it hit the service](collateral-said-zero.md)
+- [Host floods that were stopped got their subnet blocked](stopped-floods-blocked-their-subnet.md)
+- [A service behind a router that was heard late was taken for a vector](late-heard-router-made-a-vector.md)
 - [A collector that had reconnected was never waited for again](reconnected-collector-never-awaited.md)
 - [A flood on never-block addresses blocked only their neighbours](never-block-flood-blocked-its-neighbours.md)
 - [One flooded address blocked a whole /13](one-flood-blocked-a-cut-row.md)

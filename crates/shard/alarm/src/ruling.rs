@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Action, ClassSet, Filter, Fingerprint, Headers, Manual, Selector};
+use floodwall_model::{Action, Blend, ClassSet, Filter, Fingerprint, Headers, Manual, Selector};
 use floodwall_wire::alarm::Tag;
 use ipnet::IpNet;
 
@@ -65,6 +65,14 @@ impl Ruling {
     pub(crate) fn stops(&self, headers: &Headers) -> bool {
         self.fingerprint.as_ref().is_some_and(|it| headers.are_stopped_by(&it.selectors))
             || headers.without_mean().are_stopped_by(&self.selectors)
+    }
+
+    /// Whether the matches of a search stop some packets if each is near their mean length.
+    #[inline]
+    pub(crate) fn stops_mean(&self, headers: Headers) -> bool {
+        let even = Headers { blend: Blend::Even, ..headers };
+        headers.blend == Blend::Uneven
+            && self.fingerprint.as_ref().is_some_and(|it| even.are_stopped_by(&it.selectors))
     }
 
     /// The selectors that operators have asked for.

@@ -71,7 +71,7 @@ impl Rules {
         let tables = self.tables[usize::from(host.is_ipv6())].iter();
         let rules = tables
             .filter_map(|(host_bits, table)| table.get(&bits_of(host).unbounded_shr((*host_bits).into())));
-        let (class, mut is_first) = (tag.class(), true);
+        let (class, mut is_first, mut is_likely_hit) = (tag.class(), true, false);
         for Rule { ruling, changed_at, .. } in
             rules.filter(|rule| rule.ruling.touched.contains(class) && !rule.ruling.spares(host))
         {
@@ -83,9 +83,11 @@ impl Rules {
                 *tag = tag.marked(false, is_first);
                 return is_settled;
             }
+            is_likely_hit |= ruling.stops_mean(shape.headers());
             is_first = false;
         }
-        *tag = tag.marked(!is_first, false);
+        // What is likely hit proves no other flood. Its specimens still count against that rule, which widens if they are too many.
+        *tag = tag.marked(!is_first && !is_likely_hit, false);
         (!is_first).then_some(false)
     }
 }

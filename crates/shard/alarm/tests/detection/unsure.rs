@@ -51,6 +51,37 @@ fn an_operators_match_by_length_hides_no_carpet_in_records_of_several_packets() 
     assert_eq!(targets(&shard.play()), ["10.1.2.0/24"]);
 }
 
+fn blur_lengths(shard: &mut Shard, from_ms: i64, one_in: usize) {
+    let long = shard.samples.iter_mut().filter(|(at, it)| it.bytes >= 1100 && at.ms_since(START) >= from_ms);
+    for (_, it) in long.step_by(one_in) {
+        it.shape = Headers { blend: Blend::Uneven, ..it.shape.headers() }.into();
+    }
+}
+
+#[test]
+fn uneven_means_inside_their_hosts_matches_add_up_to_no_flood_on_the_subnet() {
+    let (mut shard, victims) =
+        (Shard::new(vec![row("10.1.0.0/16", [100, 500, 20_000])]), hosts("10.1.2.0/28"));
+    shard.carry(&victims, &voice(), 14.0 * 15.0, 0..27_000);
+    for (nth, victim) in (0..).zip(&victims) {
+        shard.carry(&[*victim], &[udp(1.0, HIGH, 9987, 1100..=1250)], 250.0, ONSET + 1000 * nth..27_000);
+    }
+    blur_lengths(&mut shard, 0, 6);
+    shard.play();
+    assert_eq!(shard.rules.len(), victims.len(), "{}", shard.story());
+}
+
+#[test]
+fn uneven_means_that_are_over_the_limit_by_themselves_still_widen_their_rule() {
+    let mut shard = shard();
+    shard.carry(&victim(), &voice(), 15.0, 0..27_000);
+    shard.carry(&victim(), &[udp(1.0, HIGH, 9987, 1100..=1250)], 250.0, ONSET..27_000);
+    blur_lengths(&mut shard, 22_000, 1);
+    shard.play();
+    let unlike = [udp(3.0, HIGH, 9987, 1500..=1500), udp(1.0, HIGH, 9987, 200..=200)];
+    assert!(shard.dropped(host(), &unlike, 23_000) >= 0.9, "{}", shard.story());
+}
+
 #[test]
 fn two_new_vectors_that_are_only_together_over_the_limit_are_stopped() {
     let (mut shard, more) = (shard(), [reflection(3283, 900), [tcp(1.0, 443, 0x02, 44..=44)]]);
