@@ -96,6 +96,8 @@ pub struct Clues {
     pub run: Option<Run>,
     /// Of many records in a row from several senders, less their times. Chance does not repeat these.
     pub series: Vec<(u64, Stamp)>,
+    /// Of single records among several senders, less their times, in ascending order. One that came twice is here twice.
+    pub singles: Vec<(u64, Stamp)>,
 }
 
 /// What a header shows of whether its kin come from the same machine.
@@ -132,7 +134,7 @@ pub struct Shared {
     pub omits_times: bool,
 }
 
-/// What else a copy would have in common with the last record of a series.
+/// What else a copy would have in common with a record, or with the last of a series.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stamp {
     /// The flow's end, in milliseconds of uptime. If the header has the time of day, also the earliest that this can be in

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use floodwall_model::{Count, Epoch, NodeName};
 use floodwall_sketch::Sketch;
@@ -92,8 +92,8 @@ pub struct Contribution {
     pub merged: Count,
     /// What was left out because another collector's copy of it counts.
     pub left_out: Count,
-    /// Exporters of which something was left out that may be in no other copy.
-    pub doubted: BTreeSet<IpAddr>,
+    /// Exporters of which something was left out that may be in no other copy, and whether that may be all of their share.
+    pub doubted: BTreeMap<IpAddr, bool>,
     /// The lowest and the highest version of the plans under which its sketches were counted.
     pub plans: Option<(u64, u64)>,
     /// Some of its sketches are not counted, since their plan sent addresses to other shards than the window's does.

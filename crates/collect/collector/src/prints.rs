@@ -28,6 +28,8 @@ const QUIET: Duration = Duration::from_secs(3);
 const CLUES: usize = 2;
 /// The series in a stream's first clues. They may stand for a second of records, and replicas remember few series for long.
 const FIRST_SERIES: usize = 32;
+/// Clues have a single record for each so many milliseconds that they stand for, within these bounds.
+const SINGLES: (u128, [u128; 2]) = (16, [6, 64]);
 /// The records in a series, and how many senders they must have among them.
 const SERIES: (u32, u32) = (16, 10);
 /// A header with whole seconds shows its clock's offset once in this time.
@@ -73,6 +75,7 @@ struct Stream {
     series: [Series; 2],
     /// How many of them its next clues may have.
     most_series: usize,
+    most_singles: usize,
     /// The least offset of its clock since `offset_since`, and in the period before.
     offsets: [u32; 2],
     offset_since: Time,
@@ -154,6 +157,11 @@ impl Printer {
         let stream = &mut self.streams[self.current];
         let offset = clock_offset(flows.sending, stream.source);
         let clock_offset = stream.observe_offset(offset, latest);
+        if stream.clues.is_none() && stream.most_series == CLUES {
+            let (every_ms, [least, most]) = SINGLES;
+            stream.most_singles =
+                ((now - stream.heard_at).as_millis() / every_ms).clamp(least, most) as usize;
+        }
         (stream.heard_at, stream.has_new_delay) = (now, offset.wrapping_sub(clock_offset) > NEW_DELAY_MS);
         stream.booted = stream.boot.observe(&header);
         let sent = Stretch { from: earliest, to: latest };
@@ -174,6 +182,7 @@ impl Printer {
             numbered: None,
             run: None,
             series: Vec::new(),
+            singles: Vec::new(),
         });
         (clues.sent, clues.clock_offset) = (clues.sent.cover(sent), clock_offset);
         clues.numbers[1] = header.sequence;
@@ -207,6 +216,7 @@ impl Printer {
             heard_at: now,
             series: Default::default(),
             most_series: FIRST_SERIES,
+            most_singles: SINGLES.1[1] as usize,
             offsets: [clock_offset(flows.sending, source); 2],
             offset_since: flows.sending.latest,
             has_new_delay: false,
@@ -221,8 +231,16 @@ impl Printer {
     /// Takes some records of the datagram that was last begun, and hands on each one's print.
     #[inline(always)]
     pub(crate) fn add(&mut self, flows: &Flows, mut note: impl FnMut(u32)) {
-        let Stream { series, most_series, has_new_delay, booted, omits_times, clues: Some(clues), .. } =
-            &mut self.streams[self.current]
+        let Stream {
+            series,
+            most_series,
+            most_singles,
+            has_new_delay,
+            booted,
+            omits_times,
+            clues: Some(clues),
+            ..
+        } = &mut self.streams[self.current]
         else {
             return;
         };
@@ -250,6 +268,13 @@ impl Printer {
             if place < *most_series && series.is_varied() {
                 clues.series.truncate(*most_series - 1);
                 clues.series.insert(place, (series.hash, stamp(record, flows, *booted)));
+            }
+            if clues.singles.get(*most_singles - 1).is_none_or(|(greatest, _)| content < *greatest)
+                && series.is_varied()
+            {
+                clues.singles.truncate(*most_singles - 1);
+                let place = clues.singles.partition_point(|(other, _)| *other <= content);
+                clues.singles.insert(place, (content, stamp(record, flows, *booted)));
             }
         }
     }

@@ -393,8 +393,9 @@ impl Window {
         let (mut closed, mut short, mut other_plan) = (false, false, false);
         for (_, contribution) in self.contributions.range((id, 0)..=(id, Incarnation::MAX)) {
             other_plan |= contribution.plans.is_some_and(|plans| plans != (around.plan, around.plan));
-            lacks.extend(contribution.doubted.iter().map(|exporter| {
-                Lack::Gap(id, Gap { exporter: Some(*exporter), reason: Reason::HandedOver, part: 1.0 })
+            lacks.extend(contribution.doubted.iter().map(|(exporter, is_whole)| {
+                let part = f32::from(*is_whole);
+                Lack::Gap(id, Gap { exporter: Some(*exporter), reason: Reason::HandedOver, part })
             }));
             if let Some((_, close)) = &contribution.close {
                 closed = true;

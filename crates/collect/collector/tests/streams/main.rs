@@ -13,5 +13,6 @@ mod reflectors;
 mod restarts;
 mod returns;
 mod rig;
+mod seeded;
 mod unequal;
 mod whole_flows;

@@ -41,6 +41,14 @@ async fn two_routers_behind_one_address_add_up_in_one_flood() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn two_routers_with_one_clock_add_up_in_one_flood() {
+    for (format, (from, senders)) in floods().flat_map(|flood| [(Ipfix, flood), (Untimed, flood)]) {
+        let first = Export { senders, ..Export::new(format, 0..END) };
+        assert_adds_up([first.clone(), Export { seed: 1, ..first.elsewhere() }], from, 20).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn two_routers_add_up_though_their_numbers_keep_step() {
     for (from, senders) in floods() {
         let first = Export { senders, ..Export::new(Sflow, 0..END) };

@@ -7,11 +7,11 @@ use crate::export::Format::{Ipfix, Sflow, Untimed, V5};
 use crate::export::{Export, Format, PPS};
 use crate::rig::{REPLICAS, Rig};
 
-const FORMATS: [Format; 4] = [V5, Ipfix, Untimed, Sflow];
-const END: i64 = 26_000;
+pub(crate) const FORMATS: [Format; 4] = [V5, Ipfix, Untimed, Sflow];
+pub(crate) const END: i64 = 26_000;
 
 /// The seconds that some replica calls complete, and in which it is over 4% from the router's packets.
-async fn wrong_windows(rig: &mut Rig) -> Vec<(i64, u64)> {
+pub(crate) async fn wrong_windows(rig: &mut Rig) -> Vec<(i64, u64)> {
     let mut wrong = Vec::new();
     for (second, replica) in (1..20).flat_map(|second| REPLICAS.map(|replica| (second, replica))) {
         let part = rig.part(replica, second).await;
@@ -33,8 +33,6 @@ async fn a_flood_that_only_the_newer_export_has_is_blocked_and_counted() {
         let exports = [Export { omits: Some((0, 0..1)), ..whole }, fuller];
         let mut rig = match is_declared {
             true => Rig::declared(&exports, 1000, ExportKind::Copies).await,
-            // No 16 records in a row are the same, so nothing would link two formats.
-            false if matches!((one, other), (V5, Ipfix)) => continue,
             false => Rig::start(&exports, 1000).await,
         };
         rig.run_until(END).await;
@@ -130,8 +128,7 @@ async fn two_routers_that_have_shared_a_few_records_soon_add_up_again() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "a copy caused a block"]
-async fn known_issue_copies_from_two_addresses_that_both_lose_much_from_the_start_block_nothing() {
+async fn copies_from_two_addresses_that_both_lose_much_from_the_start_block_nothing() {
     let first = Export {
         arriving: 0..76,
         luck: 651,
@@ -152,48 +149,15 @@ async fn known_issue_copies_from_two_addresses_that_both_lose_much_from_the_star
     assert_eq!(rig.crossed_at, None, "a copy caused a block");
 }
 
-/// One router's two exports, which differ in any of the ways above, and may begin to lose datagrams.
-fn any_pair(seed: u64) -> [Export; 2] {
-    let mut random = fastrand::Rng::with_seed(seed);
-    let first = Export { seed, ..Export::new(FORMATS[random.usize(..4)], 0..END) };
-    let mut pair = [first.clone(), if random.bool() { first.second() } else { first.elsewhere() }];
-    let from = random.i64(6_000..14_000);
-    let omitted =
-        random.choice([[0..0, 0..0], [0..1, 0..0], [0..0, 0..3], [0..1, 1..2], [0..2, 2..4]]).unwrap();
-    let (is_lossy, every) = (random.u8(..3) == 0, random.choice([0, 0, 200, 500, 1000]).unwrap());
-    for (export, lanes) in pair.iter_mut().zip(omitted) {
-        export.omits = Some((from, lanes));
-        export.turns = (every > 0).then(|| (every, random.i64(0..every)));
-        export.in_a_datagram = random.usize(1..if every > 0 { 12 } else { 3 });
-        export.arriving.end = if is_lossy { random.u64(50..=100) } else { 100 };
-        (export.luck, export.loses_from) = (random.u64(..1000), from);
-    }
-    pair
-}
-
-/// `FLOODWALL_PAIRS=FIRST..END` tries other seeds.
 #[tokio::test(start_paused = true)]
-async fn no_pair_blocks_three_quarters_of_a_limit_or_misses_a_flood_or_leaves_a_complete_window_wrong() {
-    let seeds = std::env::var("FLOODWALL_PAIRS").unwrap_or("0..24".into());
-    let (first, end) = seeds.split_once("..").unwrap();
-    let mut failures = Vec::new();
-    for seed in first.parse().unwrap()..end.parse::<u64>().unwrap() {
-        let is_flood = seed % 4 == 0;
-        let mut rig = Rig::start(&any_pair(seed), if is_flood { 400 } else { 75 }).await;
+async fn copies_from_two_addresses_that_never_share_sixteen_records_in_a_row_count_once() {
+    for (one, other) in FORMATS.map(|format| (format, format)).into_iter().chain([(V5, Ipfix)]) {
+        let whole = Export::new(one, 0..END);
+        let lesser = Export { format: other, omits: Some((0, 0..1)), ..whole.elsewhere() };
+        let exports = [whole, lesser];
+        let mut rig = Rig::start(&exports, 75).await;
         rig.run_until(END).await;
-        let wrong = wrong_windows(&mut rig).await;
-        if !wrong.is_empty() || rig.crossed_at.is_some() != is_flood {
-            println!("seed {seed}: crossed at {:?}, wrong {wrong:?}, {:?}", rig.crossed_at, any_pair(seed));
-            failures.push(seed);
-        }
+        assert_eq!((wrong_windows(&mut rig).await, rig.crossed_at), (vec![], None), "{exports:#?}");
+        assert_eq!(rig.windows(10..20).await, [(true, 10)], "{exports:#?}");
     }
-    assert_eq!(failures, [0; 0]);
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic = "a complete window is low"]
-async fn known_issue_a_loss_does_not_hide_that_slow_copies_have_begun_to_differ() {
-    let mut rig = Rig::start(&any_pair(1093), 75).await;
-    rig.run_until(END).await;
-    assert_eq!(wrong_windows(&mut rig).await, [], "a complete window is low");
 }

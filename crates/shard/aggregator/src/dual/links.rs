@@ -1,14 +1,15 @@
 //! Finds the feeds that have the same records, from the clues in alarms.
 //!
 //! Routers in one flood often report the very same record, so one match shows little. Between kin it is enough to have
-//! their parcels compared. Any other two feeds are linked only by a whole series of varied records with the same times.
+//! their parcels compared. Any other two feeds are proved copies only by a whole series of varied records with the same times.
 //! Where their times cannot be compared, the order must be a random one. Senders that take turns, which two routers may both
-//! see, show themselves by a series that comes again.
+//! see, show themselves by a series that comes again. Many single records (`singles`) link two feeds too, but prove nothing.
 //!
 //! Two routers can share a series now and then, but copies share some in every tick. So unless loss or a long delay explains why
 //! no more have come, a link between strangers lasts only as long as its proof.
 
 use std::collections::BTreeMap;
+use std::hash::Hash;
 use std::mem::discriminant;
 use std::net::IpAddr;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use foldhash::HashMap;
 
 use super::landmarks::Landmarks;
 use super::receivers::LONGEST_LAG_MS;
+use super::singles::Singles;
 
 /// A generation of recent clues ends at so many, or after this long. Two are kept, which are 14 MiB each when full.
 const GENERATION: (usize, Duration) = (220_000, Duration::from_secs(60));
@@ -33,7 +35,7 @@ const LINK_LASTS: u16 = 1_200;
 /// Proofs in so many ticks are more than a replayed list gives.
 const SUSTAINED: u16 = 40;
 /// One machine sends a record to all of its destinations within this time.
-const SAME_TURN_MS: u32 = 1_000;
+pub(super) const SAME_TURN_MS: u32 = 1_000;
 /// So many series that come again end a link. Copies have some too, but then one whose times agree.
 const REPEATED: u16 = 32;
 /// Two feeds that have had one series at different times have senders that take turns. For this long, their order proves nothing.
@@ -68,10 +70,18 @@ pub(super) struct Holder {
 }
 
 impl Holder {
+    pub(super) fn new(feed: Feed, clues: &Clues, stamp: Option<Stamp>) -> Self {
+        Self { feed, exporter: clues.exporter, stamp, sent: clues.sent.to.0 as u32 }
+    }
+
+    pub(super) fn sent_after(&self, other: &Self) -> i32 {
+        self.sent.wrapping_sub(other.sent).cast_signed()
+    }
+
     /// Whether the two have the same time. Some formats' times cannot be compared, and then it is `None` unless the exporter
     /// is the same. So it is for two that differ by less than a header's rounding, since a router's formats may,
     /// and for an agent that gives each destination another address, or for headers that are a second apart.
-    fn agrees_with(&self, other: &Self) -> Option<bool> {
+    pub(super) fn agrees_with(&self, other: &Self) -> Option<bool> {
         let Some(stamps) = self.stamp.zip(other.stamp) else { return Some(true) };
         match stamps {
             (Stamp::Uptime(one, _), Stamp::Uptime(another, _)) => Some(one == another),
@@ -107,26 +117,46 @@ struct Since {
     lag_ms: Option<i64>,
 }
 
-#[derive(Default)]
-struct Memory {
+/// Which feeds have lately had each clue.
+pub(super) struct Memory<K> {
     /// The newer generation first.
-    seen: [HashMap<(Clue, u8), Holder>; 2],
+    seen: [HashMap<(K, u8), Holder>; 2],
     newer_since: Instant,
 }
 
-impl Memory {
-    fn age(&mut self, now: Instant) {
+impl<K> Default for Memory<K> {
+    fn default() -> Self {
+        Self { seen: Default::default(), newer_since: Instant::default() }
+    }
+}
+
+impl<K: Copy + Eq + Hash> Memory<K> {
+    pub(super) fn age(&mut self, now: Instant) {
         if self.seen[0].len() >= GENERATION.0 || now - self.newer_since >= GENERATION.1 {
             self.seen.swap(0, 1);
             self.seen[0].clear();
             self.newer_since = now;
         }
     }
+
+    fn holders_in(&self, generation: usize, clue: K) -> impl Iterator<Item = Holder> {
+        (0..HOLDERS).map_while(move |place| self.seen[generation].get(&(clue, place)).copied())
+    }
+
+    pub(super) fn holders(&self, clue: K) -> impl Iterator<Item = Holder> {
+        self.holders_in(0, clue).chain(self.holders_in(1, clue))
+    }
+
+    pub(super) fn insert(&mut self, clue: K, holder: Holder) {
+        let place = self.holders_in(0, clue).take_while(|it| it.feed != holder.feed).count() as u8;
+        self.seen[0].insert((clue, place.min(HOLDERS - 1)), holder);
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Links {
-    recent: Memory,
+    recent: Memory<Clue>,
+    singles: Singles,
     /// A copy of traffic at 0.75 times a limit needs a third of a second to lift it over, and meets one of these sooner.
     near: Landmarks<160, { (LONGEST_LAG_MS / 1000) as u32 }>,
     /// A later copy meets these often enough to keep its link.
@@ -164,11 +194,10 @@ impl Links {
         let plain = plain.map(|&hash| (Clue::Plain(hash), None));
         let mut lags = BTreeMap::<Feed, i32>::new();
         for (clue, stamp) in records.chain(numbered).chain(series).chain(plain) {
-            let own = Holder { feed, exporter: clues.exporter, stamp, sent: clues.sent.to.0 as u32 };
-            let seen = &mut self.recent.seen;
+            let own = Holder::new(feed, clues, stamp);
             let series = if let Clue::Series(hash) = clue { Some(hash) } else { None };
             let mut has_come_again = false;
-            let others: Vec<_> = (seen.iter().flat_map(|seen| Self::holders(seen, clue)).copied())
+            let others: Vec<_> = (self.recent.holders(clue))
                 .chain(
                     series.into_iter().flat_map(|hash| self.near.holders(hash).chain(self.far.holders(hash))),
                 )
@@ -176,8 +205,7 @@ impl Links {
                 .filter(|it| it.feed != feed && (clues.numbered.is_none() || has_met(it.feed)))
                 .map(|it| (it.feed, it.agrees_with(&own), own.sent.wrapping_sub(it.sent).cast_signed()))
                 .collect();
-            let place = Self::holders(&seen[0], clue).take_while(|it| it.feed != feed).count() as u8;
-            seen[0].insert((clue, place.min(HOLDERS - 1)), own);
+            self.recent.insert(clue, own);
             for (other, agrees, lag) in others {
                 if series.is_some() && agrees != Some(false) {
                     let least = lags.entry(other).or_insert(lag);
@@ -222,11 +250,31 @@ impl Links {
         }
         self.near.add(feed, clues, now);
         self.far.add(feed, clues, now);
-        is_news
+        self.add_singles(feed, clues, has_met, now) || is_news
     }
 
-    fn holders(seen: &HashMap<(Clue, u8), Holder>, clue: Clue) -> impl Iterator<Item = &Holder> {
-        (0..HOLDERS).map_while(move |place| seen.get(&(clue, place)))
+    /// Returns whether single records have linked two feeds that were not before.
+    fn add_singles(
+        &mut self,
+        feed: Feed,
+        clues: &Clues,
+        has_met: impl Fn(Feed) -> bool,
+        now: Instant,
+    ) -> bool {
+        let mut is_news = false;
+        for (other, lag) in self.singles.add(feed, clues, now) {
+            if (clues.numbered.is_none() || has_met(other))
+                && !self.in_turn.contains_key(&(feed.min(other), feed.max(other)))
+            {
+                is_news |= self.link(feed, other, false);
+                for (pair, lag) in [((feed, other), i64::from(lag)), ((other, feed), -i64::from(lag))] {
+                    self.links.entry(pair).and_modify(|it| {
+                        it.lag_ms = it.lag_ms.filter(|_| it.proved < PROOF_LASTS).or(Some(lag))
+                    });
+                }
+            }
+        }
+        is_news
     }
 
     /// The pairs that keep matching in ways that prove nothing, or that are declared to be parts.
@@ -302,7 +350,9 @@ impl Links {
     pub(super) fn lapsed(&self, is_losing: impl Fn(Feed) -> bool) -> impl Iterator<Item = (Feed, Feed)> {
         self.links.keys().copied().filter(move |&(one, other)| {
             let is_near = self.lag_ms(one, other).is_some_and(|lag| lag.abs() <= LONGEST_LAG_MS);
-            let would_match = one.kin != other.kin && is_near && !is_losing(one) && !is_losing(other);
+            // Loss does not hide what single records have shown.
+            let is_hidden = self.were_proved(one, other) && (is_losing(one) || is_losing(other));
+            let would_match = one.kin != other.kin && is_near && !is_hidden;
             let is_old =
                 |pair| self.links[&pair].matched >= if would_match { PROOF_LASTS } else { LINK_LASTS };
             is_old((one, other)) && is_old((other, one))
@@ -313,6 +363,7 @@ impl Links {
     pub(super) fn retain(&mut self, keep: impl Fn(Feed, Feed) -> bool, now: Instant) {
         self.near.retain(|feed| keep(feed, feed));
         self.far.retain(|feed| keep(feed, feed));
+        self.singles.retain(|feed| keep(feed, feed), now);
         self.links.retain(|(one, other), _| keep(*one, *other));
         self.in_turn.retain(|_, at| now - *at < IN_TURN);
         self.alike.retain(|(one, other), (_, at)| now - *at < ALIKE.1 && keep(*one, *other));

@@ -7,7 +7,7 @@
 //! the parcel before it (`cadence`).
 //!
 //! Feeds with one address, format and domain at different collectors may be copies until their records differ
-//! (`likeness`, `order`). Any others are not until their records match (`links`), once they have had the time to
+//! (`likeness`, `order`). Any others are not until their records match (`links`, `singles`), once they have had the time to
 //! (`newcomers`). None of that is asked of exports that the operator has declared to be copies or parts. Where the records
 //! leave doubt, or belie a declaration, the router's health says so (`suspects`).
 //!
@@ -24,6 +24,7 @@ mod links;
 mod newcomers;
 mod order;
 mod receivers;
+mod singles;
 mod spares;
 mod split;
 mod suspects;
@@ -81,6 +82,8 @@ pub(crate) enum Ruling {
         stream: StreamId,
         exporter: IpAddr,
         epochs: Range<Epoch>,
+        /// No reported loss explains it, so it may be the exporter's whole share.
+        is_whole: bool,
     },
 }
 
@@ -225,14 +228,14 @@ impl Arbiter {
     }
 
     fn rule(&mut self, delivery: Delivery, decision: Decision) {
-        if decision != Decision::Copy {
+        if !matches!(decision, Decision::Copy | Decision::Lost) {
             self.handle_needed(&delivery);
         }
         let (stream, Parcel { exporter, sent, .. }) = (delivery.stream, &delivery.parcel);
         let (exporter, sent) = (*exporter, *sent);
         let receiver = self.receivers.all.get_mut(&delivery.feed());
         let receiver = receiver.expect("a receiver outlives its waiting parcels");
-        let doubt = |stream, epochs| Ruling::Doubt { stream, exporter, epochs };
+        let doubt = |stream, epochs| Ruling::Doubt { stream, exporter, epochs, is_whole: true };
         receiver.stands_by = decision != Decision::Count;
         // At a handover, the guard lies between what one collector has had left out and what it has had counted.
         if decision == Decision::Count {
@@ -247,6 +250,13 @@ impl Arbiter {
         if decision == Decision::Doubtful || receiver.has_counted_near(sent, 2 * GUARD_MS) {
             self.rulings.extend(epochs.map(|epochs| doubt(stream, epochs)));
         } else {
+            let lacking = epochs.clone().filter(|_| decision == Decision::Lost);
+            self.rulings.extend(lacking.map(|epochs| Ruling::Doubt {
+                stream,
+                exporter,
+                epochs,
+                is_whole: false,
+            }));
             receiver.left_out.retain(|(left, ..)| left.is_within(2 * GUARD_MS, sent));
             receiver.left_out.extend(epochs.map(|epochs| (sent, stream, epochs)));
         }

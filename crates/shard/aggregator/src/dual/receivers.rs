@@ -361,12 +361,14 @@ impl Receivers {
             || self.by_votes(feed, other) == Likeness::Copies;
         let is_lost = self.all[&other].has_lost_near(parcel.sent.cover(parcel.sent.earlier_by(lag)));
         let is_in_reach = lag > -OVERDUE_MS && !self.is_out_of_reach(feed, other);
+        let may_yet_come = self.all[&other].prints.through.ms_since(parcel.sent.to) + lag <= GUARD_MS;
         match self.all[&other].prints.look_for((parcel.sent, &parcel.prints), lag, are_kin) {
             _ if self.belie_declaration(feed, other) => Decision::Doubtful,
             _ if !is_sure => Decision::Wait,
             Has::All => Decision::Copy,
-            Has::NotAll if is_in_reach && !is_lost => Decision::Wait,
+            Has::NotAll if is_in_reach && (may_yet_come || !is_lost) => Decision::Wait,
             _ if self.has_more_than(feed, other) => Decision::Doubtful,
+            Has::NotAll if is_in_reach => Decision::Lost,
             _ => Decision::Copy,
         }
     }
@@ -629,5 +631,7 @@ pub(super) enum Decision {
     Count,
     Wait,
     Copy,
+    /// The counted copy lacks some of its records, and has reported a loss that may be those.
+    Lost,
     Doubtful,
 }

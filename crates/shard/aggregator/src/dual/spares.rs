@@ -163,6 +163,7 @@ mod tests {
             numbered: None,
             run: None,
             series: Vec::new(),
+            singles: Vec::new(),
         };
         let alarm =
             Alarm { clues: vec![clues], spare: Vec::from_iter(is_spare.then_some(1)), ..Alarm::default() };

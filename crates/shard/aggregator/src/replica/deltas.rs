@@ -122,10 +122,10 @@ impl Replica {
                         }
                     }
                 }
-                Ruling::Doubt { stream, exporter, epochs } => {
+                Ruling::Doubt { stream, exporter, epochs, is_whole } => {
                     for epoch in self.windows.clip(&epochs, now) {
                         if let Some(contribution) = self.windows.contribution(stream, epoch, now) {
-                            contribution.doubted.insert(exporter);
+                            *contribution.doubted.entry(exporter).or_default() |= is_whole;
                         }
                     }
                 }

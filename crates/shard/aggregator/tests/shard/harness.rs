@@ -241,6 +241,7 @@ impl Collector {
             numbered: None,
             run: None,
             series: Vec::new(),
+            singles: Vec::new(),
         });
         self.forwarder.poll_alarms(self.env.clock.instant(), now, |shard, mut alarm| {
             alarm.clues.extend(clues.iter().cloned());
