@@ -3,6 +3,7 @@
 Input: two collectors. Carpets of 5 s through the first get two /24s a rule each. The second carries only traffic that is not theirs: another
 customer's ordinary traffic to its /28 inside one, and a flood on a host inside the other, which has a rule of its own. 25 s after the carpets,
 the second collector is cut off for 3 s. With --pause it is paused for 3 s instead, and with --restart it is restarted.
+With --dual its router exports to the first collector too.
 Right: both /24s' rules end 60 to 67 s after the carpets. In the control there is no fault.
 """
 
@@ -17,6 +18,9 @@ SUBNETS = ["198.18.6.0/24", "198.18.8.0/24"]
 rig.private_network()
 with rig.Cluster(CUSTOMERS, 2) as cluster:
     first, second = (Traffic(cluster, "198.18.200.1", n, n) for n in range(2))
+    if "--dual" in sys.argv:
+        time.sleep(1)
+        second.router.copy_to = first.router.to
     time.sleep(7)
     second.play("inner", [record("198.18.6.2", "tcp", 15), record("198.18.8.2", "udp", 20)])
     time.sleep(3)

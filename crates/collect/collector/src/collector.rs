@@ -79,6 +79,7 @@ impl Collector {
         let settings = plans.at(since.time.epoch()).policy.exporters.clone();
         let mut exporters = Exporters::new(settings, learned.decoder, since.instant, since.time);
         exporters.inherit(&learned.roster);
+        exporters.date_saved_rates(&learned.roster, learned.saved_at.unwrap_or_default());
         exporters.await_recollection();
         let mut intake = Intake::new(exporters, plans.clone(), since);
         intake.sink.lookouts.set_plans(plans.clone(), incarnation, since.time);
@@ -119,14 +120,12 @@ impl Collector {
     }
 
     /// Takes another collector's roster.
-    pub(crate) fn compare_rates(&mut self, other: &Roster, sent_at: Option<Time>) {
-        if sent_at > self.saved_at {
-            self.intake.exporters.compare_rates(other);
-        }
+    pub(crate) fn compare_rates(&mut self, other: &Roster) {
+        self.intake.exporters.compare_rates(other);
     }
 
-    pub(crate) fn forget_missed_rates(&mut self, other: &Roster, sent_at: Time) {
-        self.intake.exporters.forget_missed_rates(other, sent_at);
+    pub(crate) fn forget_missed_rates(&mut self, other: &Roster) {
+        self.intake.exporters.forget_missed_rates(other);
     }
 
     pub(crate) fn forwarder(&mut self) -> &mut Forwarder {

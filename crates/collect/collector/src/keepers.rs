@@ -25,6 +25,11 @@ pub(crate) struct Keepers {
     others: BTreeMap<NodeName, (Roster, Time)>,
 }
 
+fn decode(copy: &[u8]) -> Option<(Roster, Time)> {
+    let (roster, sent_at) = postcard::from_bytes::<(_, Option<_>)>(copy).ok()?;
+    Some((roster, sent_at?))
+}
+
 impl Keepers {
     pub(crate) fn handle_roster(
         &mut self,
@@ -35,8 +40,8 @@ impl Keepers {
     ) {
         // After its first copy, a replica has only what this process has told it.
         if self.has_roster.insert(from, false).is_none() {
-            for (other, sent_at) in others.iter().filter_map(|it| postcard::from_bytes(it.as_ref()).ok()) {
-                collector.compare_rates(&other, sent_at);
+            for (other, _) in others.iter().filter_map(|it| decode(it.as_ref())) {
+                collector.compare_rates(&other);
             }
             let (roster, sent_at) = postcard::from_bytes(copy).unwrap_or_default();
             collector.recollect(&roster, sent_at);
@@ -44,10 +49,14 @@ impl Keepers {
     }
 
     pub(crate) fn handle_passed(&mut self, of: NodeName, copy: &[u8], collector: &mut Collector) {
-        if let Ok((other, Some(sent_at))) = postcard::from_bytes::<(Roster, Option<Time>)>(copy)
+        if let Some((other, sent_at)) = decode(copy)
             && self.others.get(&of).is_none_or(|(_, known_at)| *known_at < sent_at)
         {
-            collector.forget_missed_rates(&other, sent_at);
+            // The replicas may have known nothing of that collector when this one started.
+            if !self.others.contains_key(&of) {
+                collector.compare_rates(&other);
+            }
+            collector.forget_missed_rates(&other);
             self.others.insert(of, (other, sent_at));
         }
     }
@@ -56,7 +65,7 @@ impl Keepers {
         let roster = collector.exporters().roster();
         if roster != self.roster {
             // A router may only now have been found silent.
-            self.others.values().for_each(|(other, sent_at)| collector.forget_missed_rates(other, *sent_at));
+            self.others.values().for_each(|(other, _)| collector.forget_missed_rates(other));
             self.roster = roster;
             self.has_roster.values_mut().for_each(|has_roster| *has_roster = false);
         }

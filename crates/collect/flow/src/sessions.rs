@@ -159,8 +159,7 @@ impl Sessions {
     }
 
     pub(crate) fn domain_rates(&self) -> BTreeSet<(Domain, u64)> {
-        let current =
-            self.sessions.iter().filter(|(_, it)| !it.run.is_replaced && !it.announced.rates.are_withheld);
+        let current = self.sessions.iter().filter(|(_, it)| !it.run.is_replaced);
         current.filter_map(|(key, it)| Some((key.without_port(), it.announced.rates.digest(())?))).collect()
     }
 

@@ -1,10 +1,8 @@
 //! Runs a [`Replica`] on a node, with the archive beside it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use floodwall_alarm::Outcome;
 use floodwall_archive::{Archive, Inquiry, Surroundings};
 use floodwall_model::{Instant, NodeName, Role};
@@ -18,6 +16,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::answers::Answers;
 use crate::drafts::Drafts;
+use crate::rosters::Rosters;
 use crate::turns::{Turn, Turns};
 use crate::{Errand, Metrics, Now, Output, Replica};
 
@@ -60,8 +59,7 @@ struct Driver {
     errands: (UnboundedSender<Errand<Outcome>>, UnboundedReceiver<Errand<Outcome>>),
     /// The one job that adds sketches up holds a clone.
     summarising: Arc<()>,
-    /// What each collector last knew of its exporters. It asks again when it has restarted, perhaps on an empty disk.
-    rosters: BTreeMap<NodeName, Bytes>,
+    rosters: Rosters,
     started: Instant,
     metrics: Metrics,
 }
@@ -88,10 +86,11 @@ pub async fn run(env: Env) {
     let (mut archive, keep_minutes) = Archive::start(env.rng.random(), around, &plans);
     let detect = async {
         serve_minutes_until_synced(&mut uplink, &mut archive).await;
+        let rosters = Rosters::open(uplink.env.disk.clone()).await;
         let env = &uplink.env;
         let now = Now { instant: env.clock.instant(), time: env.clock.now() };
         let replica = Replica::new(env.me.name.clone(), shard, uplink.plans().clone(), metrics.clone(), now);
-        let (drafts, answers, summarising, rosters) = Default::default();
+        let (drafts, answers, summarising) = Default::default();
         let turns = Turns::new(now.instant, env.clock.worked());
         let mut driver = Driver {
             uplink,
@@ -276,7 +275,9 @@ impl Driver {
         match input {
             Input::Message(peer, Message::Alarm(alarm)) => self.replica.handle_alarm(&peer.name, &alarm, now),
             Input::Up(peer) if peer.role == Role::Collector => self.handle_collector_up(peer.name),
-            Input::Message(peer, Message::Roster(roster)) => self.handle_roster(peer.name, roster),
+            Input::Message(peer, Message::Roster(roster)) => {
+                self.rosters.handle_roster(peer.name, roster, &self.uplink.env.net)
+            }
             Input::Message(peer, Message::LookoutAlarm(lookout, alarm)) => {
                 self.replica.handle_lookout_alarm(&peer.name, lookout, &alarm, now);
             }
@@ -311,19 +312,8 @@ impl Driver {
         }
     }
 
-    fn handle_roster(&mut self, collector: NodeName, roster: Bytes) {
-        let passed = Message::PassedRoster(collector.clone(), roster.clone());
-        for other in self.rosters.keys().filter(|other| **other != collector) {
-            self.uplink.env.net.send(other, &passed);
-        }
-        self.rosters.insert(collector, roster);
-    }
-
     fn handle_collector_up(&mut self, collector: NodeName) {
-        let own = self.rosters.get(&collector).cloned().unwrap_or_default();
-        let others =
-            self.rosters.iter().filter(|(name, _)| **name != collector).map(|(_, it)| it.clone()).collect();
-        self.uplink.env.net.send(&collector, &Message::Rosters { own, others });
+        self.rosters.handle_collector_up(&collector, &self.uplink.env.net);
         self.replica.handle_collector_up(collector);
     }
 

@@ -10,6 +10,7 @@ mod dual;
 mod metrics;
 mod readings;
 mod replica;
+mod rosters;
 mod routes;
 mod siblings;
 mod streams;

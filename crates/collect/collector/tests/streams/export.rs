@@ -70,6 +70,8 @@ pub(crate) struct Export {
     pub(crate) bytes: u32,
     /// In each IPFIX record.
     pub(crate) packets: u32,
+    /// If there are any, IPFIX gives its rate only in options, and each rate during a time.
+    pub(crate) announces: Vec<(Range<i64>, u32)>,
     /// Exports with the same seed have the same packets.
     pub(crate) seed: u64,
     /// During this time its seed is zero.
@@ -107,6 +109,7 @@ impl Export {
             source_port: 4000,
             bytes: 100,
             packets: 1,
+            announces: Vec::new(),
             seed: 0,
             borrows: 0..0,
         }
@@ -219,8 +222,19 @@ impl Export {
             }
             Format::Ipfix | Format::Untimed => {
                 let has_times = matches!(self.format, Format::Ipfix);
-                let mut fields =
-                    vec![(8, 4), (12, 4), (7, 2), (11, 2), (4, 1), (5, 1), (10, 2), (2, 4), (1, 4), (34, 4)];
+                let rate_field = if self.announces.is_empty() { 34 } else { 16 };
+                let mut fields = vec![
+                    (8, 4),
+                    (12, 4),
+                    (7, 2),
+                    (11, 2),
+                    (4, 1),
+                    (5, 1),
+                    (10, 2),
+                    (2, 4),
+                    (1, 4),
+                    (rate_field, 4),
+                ];
                 fields.extend([(152, 8), (153, 8)].into_iter().filter(|_| has_times));
                 let set =
                     |id: u32, body: Vec<u32>| [vec![id << 16 | (4 + 4 * body.len() as u32)], body].concat();
@@ -233,7 +247,13 @@ impl Export {
                     [vec![self.sender(ms), host(ms), ports, 17 << 24 | 1, self.packets, self.bytes, 1000], at]
                         .concat()
                 };
-                let sets = [set(2, template.collect()), set(256, each(&record))].concat();
+                let options = self.announces.iter().filter(|(during, _)| during.contains(&sent)).flat_map(
+                    |(_, rate)| {
+                        let template = vec![257 << 16 | 2, 1 << 16 | 149, 4 << 16 | 34, 4 << 16];
+                        [set(3, template), set(257, vec![self.domain, *rate])].concat()
+                    },
+                );
+                let sets = [set(2, template.collect()), options.collect(), set(256, each(&record))].concat();
                 [
                     vec![
                         10 << 16 | (16 + 4 * sets.len() as u32),

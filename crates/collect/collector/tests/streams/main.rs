@@ -8,6 +8,7 @@ mod moves;
 mod newcomers;
 mod outages;
 mod pairs;
+mod rates;
 mod readings;
 mod reflectors;
 mod restarts;

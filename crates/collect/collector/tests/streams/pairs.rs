@@ -71,3 +71,35 @@ async fn a_move_off_a_slow_path_with_fresh_numbers_equals_a_new_router_beside_on
     let behind = Export { during: 2_000..14_000, clock: -2_000, ..old.clone() };
     assert_pair([Export { delay: (0, 2_000), ..old }, new.clone()], [behind, new], END).await;
 }
+
+/// The one router is at its limit and no higher, so only its copy could get it blocked. The flood's block waits until the two differ.
+#[tokio::test(start_paused = true)]
+async fn a_new_copy_that_is_four_seconds_quicker_equals_a_shared_flood_for_as_long() {
+    let first = Export { senders: Senders::Flood(14_300, 1 << 24), ..Export::new(Ipfix, 0..END) };
+    let new = Export { during: 18_300..END, ..first.elsewhere() };
+    let behind = Export {
+        during: 4_000..END,
+        clock: -4_000,
+        senders: Senders::Flood(18_300, 1 << 24),
+        seed: 1,
+        borrows: 0..18_300,
+        ..first.clone()
+    };
+    let (innocent, flood) = ([Export { delay: (0, 4_000), ..first }, new.clone()], [behind, new]);
+    assert!(bytes(&innocent, 22_300) == bytes(&flood, 22_300));
+    for (exports, is_flood) in [(innocent, false), (flood, true)] {
+        let mut rig = Rig::start(&exports, 100).await;
+        rig.run_until(END).await;
+        assert_eq!(rig.crossed_at.map(|at| (22_300..23_300).contains(&at)), is_flood.then_some(true));
+    }
+}
+
+/// Two samples of the same packets have no more records in common than one each of twice as many.
+#[tokio::test(start_paused = true)]
+async fn two_samplers_of_one_router_add_up_and_are_named() {
+    let flows = Export::new(Ipfix, 0..END);
+    let mut rig = Rig::start(&[flows.clone(), Export { format: Sflow, seed: 1, ..flows.second() }], 75).await;
+    rig.run_until(END).await;
+    assert!(rig.crossed_at.is_some_and(|at| at < 3_000), "{:?}", rig.crossed_at);
+    assert_eq!(rig.suspicions(), ["two_samplers"]);
+}

@@ -118,6 +118,10 @@ pub struct Exporters {
     recollecting_until: Ms,
     /// How many replicas have said so.
     recollections: usize,
+    /// When each domain's rates were first heard, as of a revision of the decoder.
+    rates_since: (u64, BTreeMap<(floodwall_flow::Domain, u64), Time>),
+    /// When the rates on its disk were last known to hold, for each exporter.
+    loaded_rates_held_at: BTreeMap<IpAddr, Time>,
     now: Ms,
     reviewed_at: Ms,
     reviews: usize,
@@ -159,6 +163,8 @@ impl Exporters {
             started_at: now,
             recollecting_until: LONG_AGO,
             recollections: 0,
+            rates_since: Default::default(),
+            loaded_rates_held_at: BTreeMap::new(),
             now,
             reviewed_at: now,
             reviews: 0,
@@ -214,6 +220,7 @@ impl Exporters {
             self.tidy();
             self.review();
         }
+        self.date_new_rates(time);
         self.close();
     }
 

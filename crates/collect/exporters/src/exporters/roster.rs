@@ -39,10 +39,18 @@ pub struct Roster {
     busy: BTreeSet<IpAddr>,
     /// See [`floodwall_flow::Decoder::rate_digests`].
     rates: BTreeSet<u64>,
-    /// See [`floodwall_flow::Decoder::domain_rates`]. They are only those of exporters that are being heard.
-    domain_rates: BTreeSet<(Domain, u64)>,
+    /// See [`floodwall_flow::Decoder::domain_rates`].
+    domain_rates: BTreeMap<(Domain, u64), Term>,
     /// The streams that windows wait for, and when each silent one was last heard.
     streams: BTreeMap<StreamId, Option<Epoch>>,
+}
+
+/// When a collector has known a domain to have some rates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Term {
+    since: Time,
+    /// `None` while its exporter is being heard.
+    until: Option<Epoch>,
 }
 
 impl Exporters {
@@ -66,15 +74,21 @@ impl Exporters {
             roster.sources.extend((exporter.source != name).then_some((name, exporter.source)));
             roster.former_names.extend(exporter.former_name.map(|former| (name, former)));
         }
-        roster.domain_rates = self.decoder.domain_rates();
-        roster.domain_rates.retain(|((name, ..), _)| {
-            let is_heard = self
-                .exporters
-                .get(name)
-                .is_some_and(|it| it.is_heard() && !it.has_left && !it.has_unconfirmed_rates);
-            is_heard && !roster.silent_since.contains_key(name)
-        });
+        for (&rates @ ((name, ..), _), &since) in &self.rates_since.1 {
+            roster
+                .domain_rates
+                .insert(rates, Term { since, until: self.rates_held_at(name).map(Time::epoch) });
+        }
         roster
+    }
+
+    /// When an exporter's rates were last known to hold, unless they do now.
+    fn rates_held_at(&self, name: IpAddr) -> Option<Time> {
+        match self.exporters.get(&name).filter(|it| it.is_heard() && !it.has_unconfirmed_rates) {
+            Some(it) => (it.has_left || self.has_fallen_silent(it))
+                .then(|| Time(it.last_heard + self.windows.shift())),
+            None => Some(self.loaded_rates_held_at.get(&name).copied().unwrap_or_default()),
+        }
     }
 
     fn has_fallen_silent(&self, exporter: &Exporter) -> bool {
@@ -110,23 +124,50 @@ impl Exporters {
         }
     }
 
-    /// Forgets the saved rates that another collector's roster contradicts. It must be newer than the disk.
+    /// Notes when the rates that were saved with a roster held. Earlier releases' rosters do not say.
+    pub fn date_saved_rates(&mut self, roster: &Roster, saved_at: Time) {
+        for rates @ ((name, ..), _) in self.decoder.domain_rates() {
+            let term = roster.domain_rates.get(&rates);
+            self.rates_since.1.insert(rates, term.map(|it| it.since).unwrap_or_default());
+            self.loaded_rates_held_at
+                .insert(name, term.and_then(|it| it.until).map_or(saved_at, Time::start_of));
+        }
+    }
+
+    pub(super) fn date_new_rates(&mut self, now: Time) {
+        let (revision, known) = &self.rates_since;
+        if *revision != self.decoder.revision() {
+            let dated = self
+                .decoder
+                .domain_rates()
+                .into_iter()
+                .map(|rates| (rates, *known.get(&rates).unwrap_or(&now)));
+            self.rates_since = (self.decoder.revision(), dated.collect());
+        }
+    }
+
+    /// Forgets the saved rates of each domain to which another roster has given others since. Rates that differed before
+    /// show nothing, since a router may send each collector the flows of another sampler.
     pub fn compare_rates(&mut self, other: &Roster) {
-        let misled = self.decoder.contradict_rates(&other.domain_rates);
+        let newer = other
+            .domain_rates
+            .iter()
+            .filter(|(((name, ..), _), term)| Some(&term.since) > self.loaded_rates_held_at.get(name));
+        let misled = self.decoder.contradict_rates(&newer.map(|(rates, _)| *rates).collect());
         if !misled.is_empty() {
             self.handle_released(misled);
         }
     }
 
-    /// Forgets the rates of each router that has fallen silent here, if another collector has since heard it with others.
-    pub fn forget_missed_rates(&mut self, other: &Roster, sent_at: Time) {
-        for &(domain @ (name, ..), _) in self.decoder.domain_rates().difference(&other.domain_rates) {
-            let has_missed = self.exporters.get(&name).is_some_and(|it| {
-                it.is_heard()
-                    && self.has_fallen_silent(it)
-                    && Time(it.last_heard + self.windows.shift()) < sent_at
-            });
-            if has_missed && other.domain_rates.range((domain, 0)..=(domain, u64::MAX)).next().is_some() {
+    /// Forgets the rates of each router that is not heard here, if another collector has since been given others.
+    pub fn forget_missed_rates(&mut self, other: &Roster) {
+        for rates @ (domain @ (name, ..), _) in self.decoder.domain_rates() {
+            let theirs = other.domain_rates.range((domain, 0)..=(domain, u64::MAX));
+            let changed_at = theirs.map(|(_, term)| term.since).max();
+            let is_heard =
+                self.exporters.get(&name).is_some_and(|it| it.is_heard() && !self.has_fallen_silent(it));
+            if !is_heard && !other.domain_rates.contains_key(&rates) && self.rates_held_at(name) < changed_at
+            {
                 self.decoder.forget_rates(name);
             }
         }

@@ -3,9 +3,8 @@
 use std::num::NonZeroU32;
 
 use floodwall_flow::Format;
-use floodwall_model::Time;
 
-use crate::rig::{Rig, Router, START};
+use crate::rig::{Rig, Router};
 
 const TEMPLATED: [Format; 2] = [Format::NetflowV9, Format::Ipfix];
 const CHANGE: i64 = 10_300;
@@ -169,19 +168,23 @@ fn health_names_the_setting_once_a_rate_is_no_longer_repeated() {
 
 #[test]
 fn a_rate_is_forgotten_only_if_another_collector_heard_it_replaced_during_a_silence() {
-    // Whether the path is cut, the other collector's rate, when it said so, and whether the old rate still counts.
-    for case @ (is_cut, rate, sent_at, counts) in [
-        (true, 1000, 15_000, false),
-        (true, 4000, 15_000, true),
-        (true, 1000, 7_000, true),
-        (false, 1000, 20_000, true),
+    // Whether the path is cut, the other collector's rate, since when it has that, and whether the old rate still counts.
+    for case @ (is_cut, rate, since, counts) in [
+        (true, 1000, 12_000, false),
+        (true, 4000, 12_000, true),
+        (true, 1000, 0, true),
+        (true, 1000, 5_000, true),
+        (false, 1000, 12_000, true),
     ] {
-        let other = changed(Format::NetflowV9, [4000, rate], 0, |_| ()).run_to(15_000).exporters.roster();
+        let mut other =
+            Rig::with(Format::NetflowV9, |it| (it.head.rate, it.head.options) = (0, Some((4000, 0))));
+        other.run_to(since).router().head.options = Some((rate, 0));
+        let other = other.run_to(20_000).exporters.roster();
         let mut rig =
             Rig::with(Format::NetflowV9, |it| (it.head.rate, it.head.options) = (0, Some((4000, 0))));
         rig.network(move |at| if is_cut && (8_000..20_000).contains(&at) { vec![] } else { vec![1] });
         rig.run_to(8_000).router().head.options = None;
-        rig.run_to(20_000).exporters.forget_missed_rates(&other, Time(START + sent_at));
+        rig.run_to(20_000).exporters.forget_missed_rates(&other);
         assert_eq!(rig.run_to(25_000).counted.iter().any(|flow| flow.at > 20_000), counts, "{case:?}");
     }
 }
