@@ -39,7 +39,7 @@ In seed 4010500081, a flood on a /24 ends at 24.067, and its rule is due to end 
 That collector's routers carried none of the subnet's flood. A host inside the subnet has its own rule, and gets 140,000 packets a second through all routers from 24.633 to 95. The limits are 100,000 for a host and 400,000 for a subnet.
 
 **Fixed for a single export.** A replica [refused a returning collector's first totals](copies-under-faults.md), in case they were copies, which left those seconds in doubt. Since 0ac31640 it takes them if the collector has no copies.
-The seed passes on f103ef75, and is among those that once failed. Seeds 4010500419, 4010500457 and 4010501137 have the same scene, and pass there too. With dual export the totals are still refused, and no test shows that case.
+The seed passes on f103ef75, and is among those that once failed. Seeds 4010500419, 4010500457 and 4010501137 have the same scene, and pass there too. With dual export the totals are still refused, and the window cannot stand in for them while the subnet's whole traffic is over a host's limit. `history/handover_restarts_subnets_count` shows that.
 
 The first guess was that the cut's own seconds stayed in doubt, because a window does not say which of a subnet's hosts was the busiest.
 

@@ -23,10 +23,21 @@ A loss that the counted copy's sequence numbers show is now left to its collecto
 Two exports that shared two thirds of their records, with no 16 in a row, were still called different for their order, and counted 150%. Order may now decide only if chance explains the matches.
 For records with no times, a feed's own repeats measure that chance.
 
+## Copies that share no series
+
+Copies from two addresses were linked only by 16 records in a row. If both lost much from their start, or one left out every fourth record, they counted twice. Two of the first 24 seeds were blocked falsely.
+The seeds' loss was then made to begin later, which hid the fault. Each lossy seed now runs both ways.
+
+| option | result |
+| --- | --- |
+| Send more series. | Not built. With one record in a datagram and 30% lost on each path, one series in 100,000 reaches both. |
+| Link by one shared record while either loses datagrams. | Not built. A collector that restarts in a reflection flood would hold all its routers apart, and a copy that leaves records out loses none. |
+| Weigh shared records against each export's own repeats. | Chosen. For independent draws from any senders, a record is at least as likely to come twice in one export as once in each. So the exports measure chance themselves. |
+
+Such a link proves nothing. It holds the two apart until their parcels have been compared, and lapses after 40 clues with no match.
+It costs about 60 more clues a second for each busy stream, and up to 28 MiB in each replica. Its processor time was not measured.
+
 ## What remains
 
-- Exports with flow times that share under about two fifths of their records add up.
-- Copies from two addresses are linked only by 16 records in a row. If both lose much from their very start, they count twice until such a series gets through. Two of the first 24 seeds showed that, so the seeds' loss now begins later, and one of the two is a known issue.
-  Linking by single records would hold apart all the routers of one reflection flood.
-- Of about 400 new seeds, none had a false block or a missed flood. Seeds 1017, 1093 and 2000 had a low complete window, all with turns of a second, loss and a change of contents.
-  The likely cause is that a loss in the next turn excuses a missing print, though it does not make this window partial. Such a parcel should make its windows partial by a share of zero.
+- Exports that share under an eighth of their records add up, and so do those of one address that have flow times and share under about two fifths.
+- Copies from two addresses that share no series, and repeat their own records as often as each other's, have what two routers in one reflection flood have. They add up.

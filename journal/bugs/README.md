@@ -110,6 +110,12 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [An sFlow copy with another agent address counted twice](copy-with-another-agent-address.md)
 - [Copies that left at different moments counted twice](copies-sent-at-other-moments.md)
 - [Two routers that had shared a series stayed copies](two-routers-stayed-copies.md)
+- [Copies that left at different moments counted twice when they were sent again](resent-copies-at-other-moments.md)
+- [Copies from two addresses doubled windows that were sent again](resent-copies-lost-their-link.md)
+- [A collector forgot a sampling rate that had never changed](rate-that-always-differed.md)
+- [A collector blocked by its old sampling rate after every node had restarted](old-rate-after-all-restart.md)
+- [A loss in one second excused missing records in another](loss-hid-unequal-copies.md)
+- [Copies from two addresses counted twice if they shared no series](copies-that-share-no-series.md)
 - [After its collector restarted, an agent was taken for a copy of its former life](agent-taken-for-its-former-life.md)
 
 ## A rule's width and protocols

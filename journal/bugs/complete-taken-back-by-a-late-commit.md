@@ -10,4 +10,6 @@
 
 **Test.** `a_plan_that_is_committed_late_takes_back_no_window_that_was_shown_as_complete`, seen to fail without the fix.
 
-**What is left.** A controller that is cut off from a reload together with all collectors and replicas shows windows as complete under the old plan. They lack a new customer's traffic, and are `revised` once the plan comes. The note is in memory, so a window turns partial after all if every replica that showed it restarts before the plan comes.
+**Not reproduced.** A controller that is cut off from a reload together with all collectors and replicas was thought to show complete windows that lack a new customer. But a change needs most replicas of a shard, or every controller, as its witnesses. So in `regressions/counts/cut_off_controller_misses_a_customer.py` the reload was never acknowledged, and did not take effect. Several shards were not tried.
+
+**What is left.** The note is in memory, so a window turns partial after all if every replica that showed it restarts before the plan comes.

@@ -10,4 +10,4 @@
 
 **Test.** `a_rate_is_forgotten_only_if_another_collector_heard_it_replaced_during_a_silence` in `crates/collect/exporters/tests/routers/rates.rs`, and `regressions/exports/cut_off_collector_blocks_by_its_old_rate.py`.
 
-**Left.** If the replicas and the other collector restart as a stopped collector returns, two empty answers confirm its saved rates, and it blocks before the other is back. Comparing then would not be enough, since a roster does not say when its rates were announced, and so which disk is right. `regressions/exports/collector_blocks_by_its_old_rate_after_all_restart.py` shows it.
+**Since then** this also holds [after every node has restarted](old-rate-after-all-restart.md).

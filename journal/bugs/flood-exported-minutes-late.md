@@ -1,6 +1,6 @@
 # A flood that is exported over 160 s late gets no rule and no alert
 
-**Found by** reading the detector's horizon. It stays open.
+**Found by** reading the detector's horizon.
 
 **Cause.** Collectors make no signs of traffic that is older than the horizon, and replicas log none of it. So nothing knows of the flood, and nothing can raise an alert.
 
@@ -12,4 +12,6 @@
 
 A flood that is still going on is not missed if its records' ends are recent, however long ago they began.
 
-**Test.** `known_issue_a_flood_that_is_exported_three_minutes_late_is_reported` is expected to fail.
+**How it ended.** It is a stated limit, well beyond the flows of 60 s that the carrier has. Collectors count such records, and `FloodwallRecordsTooLate` is raised.
+
+**Test.** `regressions/alerts/faulty_routers.py` causes that alert with records that are 200 s late.

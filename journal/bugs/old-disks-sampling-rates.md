@@ -14,7 +14,7 @@ forgets the rates, and makes the open windows partial.
 
 Never believing the disk would have left every restarted collector blind until its routers' next options, which can take half an hour.
 
-**What remains.** If every replica has restarted too, nothing shows that the disk is old. That is the same input as a rate that was
+**What remains.** If every replica has [lost its disk](old-rate-after-all-restart.md) too, nothing shows that the disk is old. That is the same input as a rate that was
 changed while the collector was down, and lasts until the router announces it.
 
 **Test.** `rates_that_were_replaced_since_a_disk_was_copied_are_never_applied` in `crates/collect/collector/tests/running/rates.rs` fails

@@ -1,8 +1,8 @@
 """A controller that has missed a reload must not call a window complete that lacks the new customer.
 
-Input: acme and an address that nobody owns each get 100 kpps. The leader and another controller are cut off from all other nodes,
-and acknowledge a reload that gives that address to bob. The third controller is asked for a window of ten seconds later.
-Right: the window has bob's traffic, or is not `complete`.
+Input: acme and an address that nobody owns each get 100 kpps. Two controllers and the enforcer are cut off from all other nodes,
+and get a reload that gives that address to bob. The third controller is asked for a window of ten seconds later.
+Right: the reload does not take effect, or the window has bob's traffic, or it is not `complete`.
 With --control nothing is cut.
 """
 
@@ -15,9 +15,14 @@ with CuttableCluster(FILE, lead=20) as cluster:
     cluster.until(cluster.first_minute - 12)
     leader = cluster.must("/status")["leader"]
     *majority, third = sorted(cluster.role("controller"), key=lambda name: name != leader)
+    majority += cluster.role("enforcer")
     if not CONTROL:
         cluster.cut([(a, b) for a in majority for b in cluster.nodes if b not in majority])
+    cluster.until(cluster.now() + 12)
     code, answer = cluster.ask(leader, "/api/v1/reload", {"customers": FILE + "bob,198.19.0.0/24\n", "based_on": 1}, timeout=15)
+    if code == 503 and not CONTROL:
+        owner = cluster.get("/lookup/198.19.0.7", at=leader)
+        finish(owner[0] == 404, f"the reload was not acknowledged, and the leader says of bob's address: {owner}")
     if code != 200:
         broken(f"the reload got {code} {answer}")
     second = int(cluster.now()) + 10

@@ -9,7 +9,7 @@ use ipnet::IpNet;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::dual::{Exports, Shared};
+use crate::dual::{Exports, Shared, Source};
 use crate::gap::Gap;
 
 /// Drawn at random each time a collector starts, so no restart or restored disk can reuse an identity.
@@ -41,6 +41,8 @@ pub struct Delta {
     pub outlook: Vec<(Epoch, Vec<Gap>)>,
     pub closes: Vec<Close>,
     pub attributions: Vec<Attribution>,
+    /// Each source's [group](crate::dual::Shared::group) at the time. A replica that gets this again may have had no clues of then.
+    pub groups: Vec<(Source, Source)>,
 }
 
 /// The deltas that a collector could send a shard again, as it made one more.

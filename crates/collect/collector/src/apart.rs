@@ -21,6 +21,8 @@ const UNCONTESTED: Duration = Duration::from_millis(1_500);
 const OUTAGE: Duration = Duration::from_secs(1);
 /// A source that has brought no record for this long starts afresh.
 const IDLE: Duration = Duration::from_secs(30);
+/// A source that has paused for longer was idle or out of reach, and held no record back.
+const LONGEST_HOLD_MS: i64 = 10_000;
 
 /// The number of a source that is kept apart. It lasts until the next delta.
 pub(crate) type SourceIndex = u32;
@@ -40,6 +42,8 @@ struct Tracked {
     /// What it has brought since the last delta.
     sent: Option<Stretch>,
     prints: Vec<u32>,
+    /// Its last sending before those.
+    sent_before: Option<Time>,
 }
 
 pub(crate) struct Apart {
@@ -50,11 +54,20 @@ pub(crate) struct Apart {
     current: Option<usize>,
     acknowledged_at: Instant,
     now: Instant,
+    /// See [`floodwall_wire::delta::Delta::groups`].
+    pub(crate) groups: Vec<(Source, Source)>,
 }
 
 impl Apart {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { sources: Vec::new(), index: BTreeMap::new(), current: None, acknowledged_at: now, now }
+        Self {
+            sources: Vec::new(),
+            index: BTreeMap::new(),
+            current: None,
+            acknowledged_at: now,
+            now,
+            groups: Vec::new(),
+        }
     }
 
     /// Notes the print of a record of the datagram that was last begun.
@@ -78,6 +91,7 @@ impl Apart {
                 goes_on: false,
                 sent: None,
                 prints: Vec::new(),
+                sent_before: None,
             };
             self.sources.push((source, tracked));
             self.sources.len() - 1
@@ -126,11 +140,16 @@ impl Apart {
             tracked.held.iter_mut().for_each(|sent| sent.from = sent.from.max(held_from));
             if let Some(sent) = tracked.sent.take() {
                 tracked.active_at = now;
+                let before = tracked.sent_before.replace(sent.to);
                 if tracked.folded {
                     let earlier = tracked.held.pop_if(|_| tracked.goes_on);
                     tracked.held.push(earlier.map_or(sent, |earlier| earlier.cover(sent)));
                     tracked.goes_on = true;
                 } else {
+                    // Its records became ready at some time since the sending before.
+                    let held = sent.from.plus_ms(-LONGEST_HOLD_MS)..sent.from;
+                    let sent =
+                        Stretch { from: before.filter(|it| held.contains(it)).unwrap_or(sent.from), ..sent };
                     let (exporter, since, prints) =
                         (tracked.exporter, tracked.since, std::mem::take(&mut tracked.prints));
                     let parcel =

@@ -161,6 +161,7 @@ impl Collector {
         let sink = &mut self.intake.sink;
         sink.apart.handle_ack(shared.iter().map(|it| it.source), sink.now.instant);
         sink.printer.handle_ack(shared, sink.now.instant);
+        sink.apart.groups = sink.printer.groups().collect();
         for moved in shared.iter().filter(|it| it.has_moved) {
             sink.printer.streams_of(moved.source).for_each(|id| self.intake.exporters.handle_move(id));
         }

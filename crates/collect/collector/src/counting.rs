@@ -120,7 +120,7 @@ impl Counting {
             self.fill_streams(apart, through);
             let progress =
                 Progress { read_at, seen_through, sketched_through: ended, closed_through: self.closed };
-            self.deltas.extend(self.streams.take_deltas(progress));
+            self.deltas.extend(self.streams.take_deltas(progress, &apart.groups));
         }
     }
 

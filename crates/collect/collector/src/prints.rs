@@ -136,6 +136,10 @@ impl Printer {
         self.untimed.retain(|_, asked_at| now - *asked_at < OMISSION_LASTS);
     }
 
+    pub(crate) fn groups(&self) -> impl Iterator<Item = (Source, Source)> {
+        self.groups.iter().map(|(source, (group, _))| (*source, *group))
+    }
+
     pub(crate) fn streams_of(&self, source: Source) -> impl Iterator<Item = StreamId> {
         self.streams.iter().filter(move |(_, stream)| stream.source == source).map(|(id, _)| *id)
     }

@@ -9,7 +9,7 @@ use floodwall_exporters::Verdict;
 use floodwall_model::{Count, Epoch, Plans, ShardId, Time};
 use floodwall_sketch::Sketch;
 use floodwall_wire::delta::{Attribution, Close, Delta, Incarnation};
-use floodwall_wire::dual::{Exports, Folded, Parcel};
+use floodwall_wire::dual::{Exports, Folded, Parcel, Source};
 use floodwall_wire::gap::Gap;
 
 /// How many closed windows' totals are kept. A sketch for an older window goes without a new close.
@@ -149,7 +149,11 @@ impl Streams {
     }
 
     /// A delta for each shard.
-    pub(crate) fn take_deltas(&mut self, progress: Progress) -> Vec<(ShardId, Delta)> {
+    pub(crate) fn take_deltas(
+        &mut self,
+        progress: Progress,
+        groups: &[(Source, Source)],
+    ) -> Vec<(ShardId, Delta)> {
         let newest_close = self.shards.values().filter_map(|stream| stream.closes.last().copied()).max();
         let deltas = self.shards.iter_mut().map(|(&shard, stream)| {
             let close = |epoch| {
@@ -179,6 +183,7 @@ impl Streams {
                 outlook: self.outlook.clone(),
                 closes: std::mem::take(&mut stream.closes).into_iter().map(close).collect(),
                 attributions: std::mem::take(&mut stream.attributions),
+                groups: groups.to_vec(),
             };
             (shard, delta)
         });

@@ -48,6 +48,17 @@ pub(crate) fn convert_roster(transaction: &WriteTransaction) -> Result {
     Ok(())
 }
 
+/// A delta of 0.6.0 lacks the last field, which is a list.
+pub(crate) fn convert_from_v060(transaction: &WriteTransaction) -> Result {
+    let mut spool = open::<DeltaId>(transaction, "sketch_spool")?;
+    let ids = spool.iter()?.map(|row| Ok(row?.0.value())).collect::<Result<Vec<_>>>()?;
+    for id in ids {
+        let padded = spool.get(id)?.map(|frame| [frame.value(), &[0]].concat());
+        spool.insert(id, &*padded.unwrap_or_default())?;
+    }
+    convert_roster(transaction)
+}
+
 #[derive(Deserialize)]
 struct Head {
     _kind_of_message: u32,
@@ -113,6 +124,7 @@ fn frame(old: SketchDelta) -> Vec<u8> {
         outlook: old.outlook.into_iter().map(|(epoch, old)| (epoch, gaps(old))).collect(),
         closes: old.closes.into_iter().map(close).collect(),
         attributions: old.attributions.into_iter().map(attribution).collect(),
+        groups: Vec::new(),
     };
     Frame::new(&Message::Delta(delta.into())).0.into()
 }

@@ -49,7 +49,7 @@ fn step_for(name: &str, stamp: u32) -> Option<Step> {
         // It has also gained a table of its retention, which is made when that is first noted.
         ("attacks", 2) => attacks::convert_heads,
         ("collector", 1) => collector::convert,
-        ("collector", 2) => collector::convert_roster,
+        ("collector", 2) => collector::convert_from_v060,
         // A saved minute never changes, and a month of them would take long to write again.
         (ARCHIVE, 1) => |_| Ok(()),
         _ => return None,

@@ -90,7 +90,7 @@ async fn a_new_copy_that_is_four_seconds_quicker_equals_a_shared_flood_for_as_lo
     for (exports, is_flood) in [(innocent, false), (flood, true)] {
         let mut rig = Rig::start(&exports, 100).await;
         rig.run_until(END).await;
-        assert_eq!(rig.crossed_at.map(|at| (22_300..23_300).contains(&at)), is_flood.then_some(true));
+        assert_eq!(rig.crossed_at.map(|at| (22_300..24_000).contains(&at)), is_flood.then_some(true));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use itertools::iproduct;
 
-use crate::export::Format::{Ipfix, Sflow};
+use crate::export::Format::{Ipfix, Sflow, V5};
 use crate::export::{Export, PPS};
 use crate::rig::{COLLECTORS, REPLICAS, Rig};
 
@@ -35,4 +35,32 @@ async fn a_collector_and_a_replica_that_return_together_double_no_reading() {
         }
     }
     assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+/// The replicas restart after 20 s, and get the earlier deltas again. Returns the most packets in five of those seconds.
+async fn most_after_a_resend(exports: &[Export]) -> u64 {
+    let mut rig = Rig::start(exports, 30).await;
+    rig.run_until(20_000).await;
+    rig.restart_replicas().await;
+    rig.run_until(32_000).await;
+    let mut sums = [0; 3];
+    for (second, place) in iproduct!(10..15, 0..3) {
+        sums[place] += rig.part(REPLICAS[place], second).await.findings.total.packets;
+    }
+    sums.into_iter().max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn resent_copies_from_two_addresses_count_once_though_their_router_has_fallen_quiet() {
+    let first = Export::new(Ipfix, 0..19_000);
+    let most = most_after_a_resend(&[first.clone(), first.elsewhere()]).await;
+    assert!(most.abs_diff(5 * PPS) < PPS / 10, "{most}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn resent_copies_count_once_though_they_left_at_different_moments() {
+    let first = Export { turns: Some((1000, 100)), in_a_datagram: 10, ..Export::new(V5, 0..32_000) };
+    let most =
+        most_after_a_resend(&[first.clone(), Export { turns: Some((1000, 600)), ..first.second() }]).await;
+    assert!(most.abs_diff(5 * PPS) < PPS / 10, "{most}");
 }

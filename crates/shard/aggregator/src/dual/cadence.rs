@@ -2,7 +2,8 @@
 //!
 //! A router may keep a buffer for each destination, so its two copies of a record leave at different moments. But the record
 //! became ready at one moment, which at each destination lies between its own sending and the one before. So a parcel stands for
-//! all the time since its feed's last, and two parcels with the same record always overlap.
+//! all the time since its feed's last, and two parcels with the same record always overlap. Only its collector knows the last of a
+//! parcel that is sent again, so that has already made it reach back.
 
 use floodwall_model::Time;
 use floodwall_wire::dual::{Parcel, Stretch};

@@ -38,7 +38,7 @@ use std::time::Duration;
 
 use floodwall_alarm::{Feed, Relation, Relations};
 use floodwall_model::{Epoch, Instant, NodeName, Suspicion, Time};
-use floodwall_wire::delta::Incarnation;
+use floodwall_wire::delta::{Delta, Incarnation};
 use floodwall_wire::dual::{Clues, Folded, Parcel, Shared, Source, Stretch};
 use floodwall_wire::gap::{Gap, Reason};
 
@@ -165,6 +165,18 @@ impl Arbiter {
             }
         }
         is_news
+    }
+
+    /// Takes the groups in a delta, before anything else of it.
+    pub(crate) fn handle_groups(&mut self, id: CollectorId, name: &NodeName, delta: &Delta, now: Instant) {
+        let has_sent = |source| delta.exports.parcels.iter().any(|parcel| parcel.source == source);
+        for &(source, group) in delta.groups.iter().filter(|(source, _)| has_sent(*source)) {
+            let feed = Feed::new(source, id);
+            self.hear(feed, name, now);
+            if self.receivers.recall_group(feed, group, delta.read_at) {
+                self.shared.extend(self.receivers.peers(feed).flat_map(|(other, _)| [feed, other]));
+            }
+        }
     }
 
     fn hear(&mut self, feed: Feed, name: &NodeName, now: Instant) -> &mut Receiver {

@@ -216,7 +216,7 @@ impl Receivers {
         if is_first {
             // Until now nothing said where in its parcels another feed's records would be.
             receiver.prints.may_lack_through(Some(clues.sent.from.plus_ms(-2 * GUARD_MS)));
-            (receiver.began_here, receiver.group) = (clues.is_new, clues.group);
+            (receiver.began_here, receiver.group) = (clues.is_new, clues.group.or(receiver.group));
         }
         receiver.clued_at.get_or_insert([now; 2])[1] = now;
         let before = std::mem::replace(&mut receiver.clued_through, clues.sent.to);
@@ -245,14 +245,25 @@ impl Receivers {
         if let Some(newcomer) = self.newcomers.get_mut(&feed) {
             is_news |= newcomer.observe(feed, lead, &self.all, now);
         }
-        if is_first && clues.group.is_some() {
-            for (other, _) in self.all.iter().filter(|(other, it)| **other != feed && it.group == clues.group)
-            {
-                is_news |= self.links.link(feed, *other, false);
-            }
+        if let Some(group) = clues.group.filter(|_| is_first) {
+            is_news |= self.join(feed, group);
         }
         let has_met = |other| self.all.get(&other).is_some_and(|other| other.has_met(&self.all[&feed]));
         self.links.add(feed, clues, has_met, now) || is_news
+    }
+
+    /// Returns whether that has linked two feeds that were not before.
+    fn join(&mut self, feed: Feed, group: Source) -> bool {
+        let members = self.all.iter().filter(|(other, it)| **other != feed && it.group == Some(group));
+        members.fold(false, |is_news, (other, _)| self.links.link(feed, *other, false) | is_news)
+    }
+
+    /// Takes the group that a feed had when a delta was made, unless its clues are of that time and speak for themselves.
+    /// Returns whether that has linked it.
+    pub(super) fn recall_group(&mut self, feed: Feed, group: Source, read_at: Time) -> bool {
+        let Some(receiver) = self.all.get_mut(&feed) else { return false };
+        let is_unclued = receiver.clued_at.is_none() || receiver.clued_through.ms_since(read_at) > OVERDUE_MS;
+        is_unclued && receiver.group.replace(group) != Some(group) && self.join(feed, group)
     }
 
     /// Forgets the newcomers that have had the time to prove copies.

@@ -45,6 +45,7 @@ impl Replica {
             self.resent_at = now.instant;
         }
         self.metrics.delta_bytes.inc_by(delta.all_sketches().map(Sketch::size).sum::<usize>() as u64);
+        self.arbiter.handle_groups(stream.0, from, &delta, now.instant);
         if !self.arbiter.handle_folded(stream.0, from, &delta.exports.folded, now.instant) {
             self.metrics.blocks_refused.inc_by(delta.sketches.drain(..).len() as u64);
         }

@@ -41,6 +41,7 @@ fn delta(sequence: u64) -> Delta {
         exports: Default::default(),
         closes: Vec::new(),
         attributions: Vec::new(),
+        groups: Vec::new(),
     }
 }
 

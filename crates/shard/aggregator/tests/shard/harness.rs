@@ -285,6 +285,7 @@ impl Collector {
             exports: Default::default(),
             closes: closing.iter().map(close).collect(),
             attributions: Vec::from_iter(is_attributed.then_some(attribution)),
+            groups: Vec::new(),
         };
         delta
             .exports

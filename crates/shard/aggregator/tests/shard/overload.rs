@@ -112,6 +112,7 @@ impl Rig {
             outlook: Vec::new(),
             closes: Vec::from_iter((time.0 % 1000 < 50 && close.epoch >= START).then_some(close)),
             attributions: Vec::new(),
+            groups: Vec::new(),
         }
     }
 
