@@ -42,6 +42,9 @@ pub(crate) struct DeltaId {
     pub(crate) sequence: u64,
 }
 
+/// The minutes that each shard has said are saved.
+pub(crate) type SavedMinutes = BTreeMap<ShardId, RangeSet<Epoch>>;
+
 /// What must change on disk.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(crate) struct SpoolChanges {
@@ -49,6 +52,8 @@ pub(crate) struct SpoolChanges {
     pub(crate) clear: bool,
     pub(crate) insert: Vec<(DeltaId, Frame)>,
     pub(crate) remove: Vec<DeltaId>,
+    /// It goes with the deltas, or replicas that have lost their disks would save what is left of a minute as that minute.
+    pub(crate) saved: Option<SavedMinutes>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -72,8 +77,7 @@ pub(crate) struct Outbox {
     streams: BTreeMap<(ShardId, Incarnation), ShardOutbox>,
     /// How many more bytes each replica may be resent.
     credits: BTreeMap<NodeName, usize>,
-    /// The minutes that each shard has said are saved.
-    saved: BTreeMap<ShardId, RangeSet<Epoch>>,
+    saved: SavedMinutes,
     ledger: Ledger,
 }
 
@@ -82,6 +86,8 @@ pub(crate) struct Outbox {
 struct Ledger {
     stats: OutboxStats,
     changes: SpoolChanges,
+    /// As they are on the spool.
+    saved: SavedMinutes,
 }
 
 impl Ledger {
@@ -200,6 +206,10 @@ impl Outbox {
         self.insert(id, Kept { frame: Some(frame), place: None, made, read_at: None, spooled: true });
     }
 
+    pub(crate) fn restore_saved(&mut self, saved: SavedMinutes) {
+        (self.ledger.saved, self.saved) = (saved.clone(), saved);
+    }
+
     fn insert(&mut self, id: DeltaId, kept: Kept) {
         let stream = self.streams.entry((id.shard, id.incarnation)).or_default();
         for name in self.replicas.get(&id.shard).into_iter().flatten() {
@@ -309,6 +319,9 @@ impl Outbox {
                 }
             }
         }
+        if self.ledger.stats.spooled_bytes > 0 && self.ledger.saved != self.saved {
+            self.ledger.saved = self.ledger.changes.saved.insert(self.saved.clone()).clone();
+        }
         std::mem::take(&mut self.ledger.changes)
     }
 
@@ -318,6 +331,7 @@ impl Outbox {
             kept.spooled = false;
         }
         self.ledger.stats.spooled_bytes = 0;
+        self.ledger.saved.clear();
         self.ledger.changes = SpoolChanges { clear: true, ..SpoolChanges::default() };
     }
 }

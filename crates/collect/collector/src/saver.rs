@@ -42,6 +42,7 @@ impl Saver {
                 (None, Saved::default())
             }
         };
+        outbox.restore_saved(saved.minutes);
         for (id, frame) in saved.spool {
             let age = match frame.decode() {
                 Ok(Message::Delta(delta))

@@ -9,7 +9,7 @@ use floodwall_model::Time;
 use floodwall_node::{Disk, DiskError, Frame};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 
-use crate::outbox::{DeltaId, SpoolChanges};
+use crate::outbox::{DeltaId, SavedMinutes, SpoolChanges};
 
 const NAME: &str = "collector";
 /// The version of the tables below, and of what is encoded in them. Spooled deltas are in the wire format,
@@ -19,12 +19,15 @@ const FORMAT: u32 = 3;
 const LEARNED: TableDefinition<(), (i64, &[u8])> = TableDefinition::new("learned");
 /// Shard, incarnation and sequence number; and the frame.
 const SPOOL: TableDefinition<(u16, u64, u64), &[u8]> = TableDefinition::new("sketch_spool");
+/// A shard and the start of a run of its saved minutes; and the end of that run.
+const MINUTES: TableDefinition<(u16, i64), i64> = TableDefinition::new("saved_minutes");
 
 /// What an earlier incarnation left.
 #[derive(Default)]
 pub(crate) struct Saved {
     pub(crate) learned: Option<(Time, Vec<u8>)>,
     pub(crate) spool: Vec<(DeltaId, Frame)>,
+    pub(crate) minutes: SavedMinutes,
 }
 
 /// An open database. An error consumes it, because redb must be opened again after one.
@@ -63,7 +66,13 @@ impl Store {
             let (shard, incarnation, sequence) = key.value();
             spool.push((DeltaId { shard, incarnation, sequence }, Frame(frame.value().to_vec().into())));
         }
-        Ok(Saved { learned, spool })
+        let mut minutes = SavedMinutes::new();
+        for entry in transaction.open_table(MINUTES)?.iter()? {
+            let (key, end) = entry?;
+            let (shard, start) = key.value();
+            minutes.entry(shard).or_default().extend(Some(start..end.value()).filter(|run| !run.is_empty()));
+        }
+        Ok(Saved { learned, spool, minutes })
     }
 
     /// Blocks.
@@ -87,6 +96,13 @@ impl Store {
             }
             for id in changes.remove {
                 spool.remove((id.shard, id.incarnation, id.sequence))?;
+            }
+            let mut minutes = transaction.open_table(MINUTES)?;
+            minutes.retain(|_, _| changes.saved.is_none())?;
+            for (shard, runs) in changes.saved.unwrap_or_default() {
+                for run in runs {
+                    minutes.insert((shard, run.start), run.end)?;
+                }
             }
         }
         Ok(transaction.commit()?)

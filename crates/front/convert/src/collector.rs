@@ -39,7 +39,9 @@ pub(crate) fn convert(transaction: &WriteTransaction) -> Result {
 }
 
 /// What was learned ends with the roster, of which every release saved fewer fields. An empty map is one zero byte.
+/// No release noted which minutes were saved.
 pub(crate) fn convert_roster(transaction: &WriteTransaction) -> Result {
+    transaction.open_table(TableDefinition::<(u16, i64), i64>::new("saved_minutes"))?;
     let mut learned = transaction.open_table(TableDefinition::<(), (i64, &[u8])>::new("learned"))?;
     let padded = learned.get(())?.map(|saved| (saved.value().0, [saved.value().1, &[0; 7]].concat()));
     if let Some((saved_at, bytes)) = padded {

@@ -41,11 +41,12 @@ impl Routes {
     }
 
     /// Whether a block of this window, counted under this plan, is a stray. One under a plan that has yet to
-    /// come here is not, until that plan shows otherwise.
+    /// come here is not, until that plan shows otherwise. One that a restore has undone never comes, and goes with the last
+    /// that the backup had.
     pub(crate) fn is_stray(&self, epoch: Epoch, version: u64) -> bool {
         let due = self.0.values().rfind(|era| era.from <= epoch).or(self.0.values().next());
         let has_come = self.0.values().next_back().is_some_and(|newest| version <= *newest.versions.end());
-        has_come && due.is_none_or(|due| !due.versions.contains(&version))
+        has_come && due != self.0.range(..=version).next_back().map(|(_, era)| era)
     }
 
     /// The most shards of any plan from `lowest` to `highest` that was in force by a second.
@@ -61,5 +62,18 @@ impl Routes {
             oldest: self.era_of(highest).map_or(highest, |era| *era.versions.start()),
             newest: self.era_of(lowest).map_or(lowest, |era| *era.versions.end()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_plan_that_a_restore_has_undone_counts_only_in_the_seconds_before_the_restore() {
+        let era = |version, from| (version, Era { versions: version..=version, from, shards: 1 });
+        let routes = Routes([era(1, 0), era(2, 50), era(1001, 100)].into());
+        assert_eq!([49, 99, 100].map(|epoch| routes.is_stray(epoch, 3)), [true, false, true]);
+        assert!(routes.is_stray(99, 1));
     }
 }

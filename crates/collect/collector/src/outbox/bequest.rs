@@ -25,6 +25,6 @@ impl Outbox {
             changes.remove.retain(|paid| *paid != id);
             changes.insert.extend(frame.map(|frame| (id, frame)));
         }
-        changes
+        SpoolChanges { saved: Some(self.saved), ..changes }
     }
 }

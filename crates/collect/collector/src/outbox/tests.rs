@@ -279,3 +279,17 @@ fn a_collector_that_stops_spools_the_acknowledged_deltas_of_unsaved_minutes() {
     let SpoolChanges { insert, remove, .. } = outbox.into_bequest();
     assert_eq!((Vec::from_iter(insert.iter().map(|(id, _)| id.sequence)), remove), (vec![0, 1, 2], vec![]));
 }
+
+#[test]
+fn the_spool_never_holds_a_delta_without_the_minutes_that_are_known_to_be_saved() {
+    let mut outbox = outbox();
+    let through = |end| Some(SavedMinutes::from([(0, RangeSet::from_iter(Some(0..end)))]));
+    outbox.handle_ack(REPLICAS[0], &Ack { saved: Some(0..60), ..Ack::default() }, at(0));
+    keep(&mut outbox, 0, 0, 1, at(0));
+    assert_eq!(outbox.poll_spool(at(1)).saved, through(60));
+    assert_eq!(outbox.poll_spool(at(2)), SpoolChanges::default());
+    outbox.handle_spool_lost();
+    assert_eq!(outbox.poll_spool(at(3)).saved, through(60));
+    outbox.handle_ack(REPLICAS[0], &Ack { saved: Some(0..120), ..Ack::default() }, at(4));
+    assert_eq!(outbox.into_bequest().saved, through(120));
+}
