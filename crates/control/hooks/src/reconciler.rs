@@ -299,7 +299,7 @@ impl Reconciler {
             }
             // A rule that an operator has taken over can end long after its incident's page was resolved.
             let (subject, has_outlived) =
-                (Subject::page(&rule), rule.incident.is_some() && rule.revision > 0);
+                (Subject::page(&rule), rule.incident.is_some() && rule.ordered_in() > Some(0));
             if kind == EventKind::End
                 && !has_outlived
                 && self.told(&subject, ledger).is_none_or(|told| told.heard.is_none())

@@ -365,7 +365,7 @@ impl Ledger {
         let (target, at) = (rule.target(), rule.acknowledged_at);
         self.end_alert(target, at, EndedBy::Replaced(rule.id().clone()));
         self.version += 1;
-        (rule.first_version, rule.version) = (self.version, self.version);
+        [rule.first_version, rule.version, rule.revision] = [self.version; 3];
         rule.edge_kinds = self.abilities.kinds;
         rule.queue(None);
         self.enrol(&mut rule);

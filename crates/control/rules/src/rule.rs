@@ -30,7 +30,8 @@ pub struct Rule {
     pub origin: Origin,
     /// What operators have asked for, and has not run out.
     pub orders: Vec<Order>,
-    /// The version of the rule set in which an operator last gave it orders, or zero.
+    /// The version of the rule set in which an operator last gave it orders, or else in which it began. A flood's rule
+    /// from 0.6.0 or before has zero instead.
     pub revision: u64,
     /// The crossing that started it. An operator's rule has none.
     pub evidence: Option<Crossing>,

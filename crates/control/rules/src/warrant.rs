@@ -88,7 +88,7 @@ impl Warrant {
         };
         is_vetoed
             || (ledger.rule(target)).is_some_and(|rule| {
-                rule.version > self.judged && (rule.is_lifted() || rule.revision > self.judged)
+                rule.version > self.judged && (rule.is_lifted() || rule.ordered_in() > Some(self.judged))
             })
     }
 }

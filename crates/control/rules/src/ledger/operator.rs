@@ -99,7 +99,7 @@ impl Ledger {
         let origin = Origin::Operator { by: block.by.clone(), comment: block.comment.clone() };
         let Some(rule) = self.rule(target).cloned() else {
             let rule = Rule::new(filter, row.customer.clone(), origin, at);
-            return Ok(self.start(Rule { orders, revision: self.version + 1, ..rule }));
+            return Ok(self.start(Rule { orders, ..rule }));
         };
         if rule.origin == Origin::Cover {
             self.notes_mut(target).was_cover = true;
@@ -184,7 +184,12 @@ impl Ledger {
 }
 
 impl Rule {
-    /// Its revision, or for a rule that has had no orders, a number that tells it from no rule and from any later one.
+    /// The version of the rule set in which an operator last gave it orders.
+    pub fn ordered_in(&self) -> Option<u64> {
+        Some(self.revision).filter(|it| self.evidence.is_none() || *it > self.first_version)
+    }
+
+    /// Its revision, or in place of zero a number that tells it from no rule and from any later one.
     pub fn exact_revision(&self) -> u64 {
         self.revision.max(self.first_version)
     }

@@ -203,14 +203,13 @@ fn a_block_is_refused_if_the_rule_that_its_operator_looked_at_has_been_withdrawn
         if !is_automatic {
             rig.apply(Command::Block(order("icmp", None))).unwrap();
         }
-        let stale = Block { revision: Some(rig.rule(VICTIM).exact_revision()), ..order("gre", None) };
+        let stale = Block { revision: Some(rig.rule(VICTIM).revision), ..order("gre", None) };
         rig.apply(withdraw(&rig.rule(VICTIM), 0)).unwrap();
         assert_eq!(rig.apply(Command::Replace(stale.clone())), Err(Refusal::Outdated(net(VICTIM))));
         rig.pass(1, &Second::quiet());
         rig.flood(VICTIM, Class::Udp);
         assert_eq!(rig.apply(Command::Block(stale.clone())), Err(Refusal::Outdated(net(VICTIM))));
-        rig.apply(Command::Block(Block { revision: Some(rig.rule(VICTIM).exact_revision()), ..stale }))
-            .unwrap();
+        rig.apply(Command::Block(Block { revision: Some(rig.rule(VICTIM).revision), ..stale })).unwrap();
     }
 }
 
