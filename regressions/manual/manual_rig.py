@@ -197,8 +197,6 @@ class Cluster(ops_rig.Cluster):
         time.sleep(15)
         self.flood(host)
         self.expect_block(host)
-        # A rule shows its `installed_at` a moment before that is committed, and only then can a backup hold it.
-        self.demand("its installation is recorded", lambda: any(it["installed_at"] for it in self.get("/attacks?within=" + host)["attacks"]))
 
     # docs/backup.md
 

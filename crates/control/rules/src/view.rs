@@ -174,8 +174,7 @@ impl Decider {
             Arc::make_mut(&mut rule).redate(at);
         }
         let rule = &rule;
-        let installed_at =
-            rule.installed_at.or_else(|| Some(self.edges.installed_at(rule)?.max(rule.acknowledged_at)));
+        let installed_at = rule.installed_at;
         // The ledger speaks for the edges that this controller has not heard, if they were members when it was written.
         let was_everywhere =
             rule.installed_at.is_some() && rule.version <= context.ledger.installed_version();

@@ -25,6 +25,7 @@ fn a_rule_is_installed_only_while_every_edge_has_it_whatever_becomes_of_other_ru
     rig.flood(OTHER, Class::Udp);
     rig.report_installation("edge-0");
     rig.report("edge-1", lacking(&[VICTIM]));
+    rig.commit_news();
     assert_eq!(states(&rig), [State::Pending, State::Installed]);
     rig.pass(2, &Second::quiet());
     assert_eq!(states(&rig), [State::Installed; 2]);

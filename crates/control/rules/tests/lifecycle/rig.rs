@@ -313,6 +313,14 @@ impl Rig {
         self.count();
     }
 
+    /// The leader commits what it has heard, which it does twice a second.
+    pub(crate) fn commit_news(&mut self) {
+        (self.now, self.instant) =
+            (self.now.plus_ms(500), self.instant + std::time::Duration::from_millis(500));
+        self.tick();
+        self.lead();
+    }
+
     fn hear_edge(&mut self, edge: &str, report: &EdgeReport) {
         let (edge, now) = (edge.into(), self.now.epoch());
         match &report.drops {

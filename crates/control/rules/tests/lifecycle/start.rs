@@ -105,6 +105,8 @@ fn a_rule_is_pending_then_installed_then_withdrawing_then_gone() {
 
     rig.pass(1, &Second::quiet());
     let last_edge_at = rig.now;
+    assert_eq!(rig.views()[0].installed_at, None, "a restore could still change it");
+    rig.commit_news();
     assert_eq!(state(&rig), Some(State::Installed));
     rig.pass(1, &Second::quiet());
     rig.restart();
