@@ -17,6 +17,8 @@ export class Router {
   /** The addresses that get SYNs. The others get UDP. @type {Set<string>} */
   syns = new Set();
   isSilent = false;
+  /** Where it sends each datagram, as `host:port`. @type {string[]} */
+  collectors = [];
   /** How long after its packets a record is exported. */
   lagMs = 0;
   source = "192.0.2.1";
@@ -32,13 +34,19 @@ export class Router {
 
   /** A late timer sends more datagrams, so that the rates hold on a busy machine. @param {string} collector `host:port` */
   start(collector) {
-    const [host, port] = collector.split(":");
+    this.collectors = [collector];
     let sentAt = Date.now();
     this.#exporting = setInterval(() => {
       for (; sentAt + DATAGRAM_MS <= Date.now(); sentAt += DATAGRAM_MS)
         for (const traffic of this.isSilent ? [] : [this.traffic, ...(this.isScattering ? scatter() : [])])
-          this.#socket.send(this.#datagram(traffic, sentAt + DATAGRAM_MS - this.lagMs), Number(port), host);
+          this.#send(this.#datagram(traffic, sentAt + DATAGRAM_MS - this.lagMs));
     }, DATAGRAM_MS / 2);
+  }
+
+  /** @param {Buffer} datagram */
+  #send(datagram) {
+    for (const [host, port] of this.collectors.map((it) => it.split(":")))
+      this.#socket.send(datagram, Number(port), host);
   }
 
   stop() {

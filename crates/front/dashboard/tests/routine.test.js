@@ -46,7 +46,7 @@ test("a collector is drained once its router has another, and its stop is then n
   await agree(page, "Drain");
   await see(page, "no collector would hear 127.0.0.1", "dialog");
 
-  second.isSilent = false;
+  cluster.routers[0].collectors.push(...second.collectors);
   await eventually("the drain is taken", async () => {
     await page.evaluate(() =>
       /** @type {HTMLElement | null} */ (document.querySelector("dialog .danger"))?.click(),

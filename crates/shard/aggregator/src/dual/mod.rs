@@ -379,6 +379,6 @@ impl Arbiter {
         self.spares.tidy(&forgotten, |feed| self.shared.contains(feed));
         self.exporters.retain(|(id, _, source)| all.contains_key(&Feed::new(*source, *id)));
         self.suspicions = self.receivers.suspicions(now);
-        self.split_exporters = self.receivers.split_exporters(now);
+        self.split_exporters = self.receivers.split_exporters();
     }
 }

@@ -342,7 +342,7 @@ impl Receivers {
         self.peers(feed).next().is_some() || self.elders(feed).next().is_some() || sending.nth(1).is_some()
     }
 
-    fn votes(&self, of: Feed, among: Feed) -> Votes {
+    pub(super) fn votes(&self, of: Feed, among: Feed) -> Votes {
         self.all.get(&of).and_then(|of| of.votes.get(&among)).copied().unwrap_or_default()
     }
 
@@ -360,7 +360,7 @@ impl Receivers {
     }
 
     /// Whether a feed's router keeps sending it records that it does not send to the other.
-    fn has_more_than(&self, feed: Feed, other: Feed) -> bool {
+    pub(super) fn has_more_than(&self, feed: Feed, other: Feed) -> bool {
         self.all[&feed].surpluses.get(&other).is_some_and(|surplus| surplus.is_habit())
     }
 

@@ -452,18 +452,20 @@ fn order_does_not_link_two_feeds_that_have_had_one_series_at_different_times() {
 
 #[test]
 fn a_router_is_split_if_one_of_its_collectors_has_no_copy_of_one_of_its_feeds() {
-    let is_split = |feeds: &[(u64, CollectorId)]| {
+    let is_split_after = |seconds: i64, feeds: &[(u64, CollectorId)]| {
         let mut receivers = receivers::Receivers::default();
         for (second, &(source, collector)) in
-            (0..12).flat_map(|second| feeds.iter().map(move |it| (second, it)))
+            (0..seconds).flat_map(|second| feeds.iter().map(move |it| (second, it)))
         {
             let clues =
                 Clues { exporter: [192, 0, 2, 1].into(), ..tick_of(source, source, (1000 * second, 0)) };
             let (feed, name) = (Feed::new(source, collector), format!("collector-{collector}").into());
             receivers.add_clues(feed, &name, &clues, Instant(second * 1_000_000));
         }
-        !receivers.split_exporters(Instant(12_000_000)).is_empty()
+        !receivers.split_exporters().is_empty()
     };
+    let is_split = |feeds: &[_]| is_split_after(12, feeds);
     assert!(!is_split(&[(1, 0), (2, 0)]) && !is_split(&[(1, 0), (1, 1)]));
     assert!(is_split(&[(1, 0), (2, 1)]) && is_split(&[(1, 0), (1, 1), (2, 1)]));
+    assert!(is_split_after(3, &[(1, 0), (2, 1)]));
 }
