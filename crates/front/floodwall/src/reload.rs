@@ -29,7 +29,8 @@ pub(crate) struct Args {
     /// Replace the plan in force even if this folder is not based on it
     #[arg(long, conflicts_with = "dry_run")]
     force: bool,
-    /// Confirm a customer file that leaves the addresses of many rows without an owner
+    /// Confirm a customer file that leaves the addresses of many rows without an owner, or retiring a collector that alone
+    /// hears a router
     #[arg(long)]
     allow_removal: bool,
 }

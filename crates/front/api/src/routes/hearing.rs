@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
+use axum::extract::State;
 use floodwall_model::routers::ExportKind;
-use floodwall_model::{ExporterState, NodeName, Role};
+use floodwall_model::{ExporterState, NodeName, Plan, Role};
 use serde::Deserialize;
 
 use super::cluster::{self, Exporter};
+use super::present::some_of;
 use crate::Api;
 
 /// By an exporter's address, the collectors that now get all of its traffic.
@@ -65,4 +67,18 @@ pub(super) fn routers_of(api: &Api, collector: &NodeName) -> Option<BTreeSet<IpA
             .find_map(|it| it.nodes.get(collector).cloned());
     };
     Some(last.iter().filter(|it| it.state != ExporterState::Gone).map(|it| it.address).collect())
+}
+
+/// Names the routers that only the collectors which a plan retires hear in full.
+pub(super) async fn left_unheard(api: &Api, plan: &Plan) -> Option<String> {
+    let stays = |name: &NodeName| plan.with_role(Role::Collector).any(|it| it.name == *name);
+    api.plan().ok()?.with_role(Role::Collector).find(|it| !stays(&it.name))?;
+    let exporters = cluster::exporters(State(api.clone())).await.0.exporters;
+    let hearing = Hearing::of(api, &exporters);
+    let left =
+        exporters.iter().filter(|it| it.is_live() && !stays(&it.collector)).map(|it| it.health.address);
+    let unheard = BTreeSet::from_iter(left.filter(|router| !hearing.collectors(*router).any(stays)));
+    (!unheard.is_empty()).then(|| {
+        format!("without the retired collectors, none would hear {}", some_of(&Vec::from_iter(unheard)))
+    })
 }

@@ -1,5 +1,7 @@
 //! Replacing the plan with that of new files.
 
+use std::time::Duration;
+
 use axum::body::Bytes;
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
@@ -7,14 +9,19 @@ use floodwall_config::{Config, SourceFile};
 use floodwall_controller::{Actor, Base, Deed, Draft, Route};
 use floodwall_model::LargeRemoval;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
 
 use super::diff::Differences;
 use super::texts::{InForce, Texts};
 use super::{ChangesQuery, changes_of, digest_text};
 use crate::offload::offload;
+use crate::routes::hearing::left_unheard;
 use crate::routes::{json, most};
 use crate::{Api, Error};
+
+/// A router that has just been pointed at another collector is known to have moved by then.
+const MOVES_SHOW_WITHIN: Duration = Duration::from_secs(8);
 
 /// A plan, by its version or by its digest.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -70,6 +77,7 @@ pub(in crate::routes) struct ReloadQuery {
     #[serde(default)]
     force: bool,
     /// Confirms a file that leaves the addresses of over 100 rows, or of over ten that are most of the plan, without an owner.
+    /// It also confirms retiring a collector that alone hears a router.
     #[serde(default)]
     allow_removal: bool,
     /// The most differences to list: 100 by default, and 0 for as many as an answer holds.
@@ -128,6 +136,7 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
     let stale = files_differ && !is_based;
     if query.dry_run {
         api.controller.check_plan(draft.plan())?;
+        let removal = removal.or(left_unheard(&api, draft.plan()).await);
         let (version, from, digest) = (now.version, now.plan.from, digest_text(now.digest));
         return Ok(Reloaded {
             changed: false,
@@ -150,8 +159,9 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
             now.version
         )));
     }
-    if let Some(removal) = removal.filter(|_| !query.allow_removal && (query.force || !stale)) {
-        return Err(unconfirmed(&removal));
+    if !query.allow_removal && (query.force || !stale) {
+        removal.map_or(Ok(()), |removal| Err(unconfirmed(&removal)))?;
+        check_routers(&api, &draft).await?;
     }
     let action = if draft.route == Route::Forced { "forced-reload" } else { "reload" };
     let alert_only = draft.plan().policy.alert_only;
@@ -169,6 +179,19 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
         drop(offload(move || own.note_base(digest)).await);
     }
     Ok(reloaded)
+}
+
+async fn check_routers(api: &Api, draft: &Draft) -> Result<(), Error> {
+    let until = Instant::now() + MOVES_SHOW_WITHIN;
+    while let Some(unheard) = left_unheard(api, draft.plan()).await {
+        if Instant::now() >= until {
+            return Err(Error::Refused(format!(
+                "{unheard}; point the routers elsewhere first, or confirm it with `--allow-removal` (`?allow_removal=true`)"
+            )));
+        }
+        sleep(Duration::from_millis(250)).await;
+    }
+    Ok(())
 }
 
 pub(super) fn unconfirmed(removal: &str) -> Error {
