@@ -19,6 +19,7 @@ mod machine;
 mod member;
 mod network;
 mod outlook;
+mod pledge;
 mod rejoin;
 mod store;
 mod succession;

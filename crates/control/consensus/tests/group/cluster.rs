@@ -91,6 +91,14 @@ impl Cluster {
         });
     }
 
+    /// Tells the members that run now.
+    pub(crate) fn drain(&mut self, drained: &'static str) {
+        for (name, member) in self.members.clone() {
+            let pledge = async move { match member.keep_pledge(|it| **it == *drained).await {} };
+            self.tasks.entry(name).or_default().spawn(pledge);
+        }
+    }
+
     pub(crate) fn kill(&mut self, name: &str) {
         self.assert_nothing_stopped();
         self.world.crash(name);

@@ -517,3 +517,55 @@ async fn known_issue_a_machine_that_reboots_beside_a_dead_one_commits_again() {
     let [first, _] = second_machine_returns(&mut cluster, false).await;
     assert_eq!(cluster.read_soon(first).await, [1]);
 }
+
+/// The third machine is drained and cut off, and the others have committed 1 since. Returns the three controllers.
+async fn drain_third_machine(cluster: &mut Cluster) -> [&'static str; 3] {
+    let [first, second, third] = cluster.roles().await;
+    cluster.drain(third);
+    [third, WITNESSES[2]].into_iter().for_each(|name| cluster.world.isolate(name));
+    sleep(Duration::from_secs(10)).await;
+    cluster.push(first, 1).await.unwrap();
+    [first, second, third]
+}
+
+async fn reboot_second_machine(cluster: &mut Cluster, second: &'static str, image: DiskImage) {
+    [second, WITNESSES[1]].into_iter().for_each(|name| cluster.kill(name));
+    sleep(Duration::from_secs(60)).await;
+    cluster.start(WITNESSES[1]).await;
+    cluster.start_from(second, image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_that_reboots_beside_a_drained_one_commits_again_unless_its_disk_is_old() {
+    for is_old in [false, true] {
+        let mut cluster = Cluster::running(3).await;
+        let [first, second, _] = drain_third_machine(&mut cluster).await;
+        let old = cluster.world.disk_image(second);
+        cluster.push(first, 2).await.unwrap();
+        let image = if is_old { old } else { cluster.world.disk_image(second) };
+        reboot_second_machine(&mut cluster, second, image).await;
+        match is_old {
+            true => cluster.assert_all_wait().await,
+            false => assert_eq!(cluster.read_soon(second).await, [1, 2]),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_life_of_a_member_commits_behind_the_back_of_the_holder_of_its_pledge() {
+    for restarts in [false, true] {
+        let mut cluster = Cluster::running(3).await;
+        let [first, second, third] = drain_third_machine(&mut cluster).await;
+        cluster.world.heal();
+        cluster.world.isolate(first);
+        if restarts {
+            cluster.start(second).await;
+        }
+        cluster.assert_all_wait().await;
+        cluster.world.heal();
+        sleep(Duration::from_secs(10)).await;
+        cluster.kill(first);
+        assert_eq!(cluster.read_soon(third).await, [1]);
+        cluster.push(third, 2).await.unwrap();
+    }
+}
