@@ -39,6 +39,11 @@ pub fn sync_rows(source: &SourceFile, mut owners: Owners, keeps_others: bool) ->
     });
     let kept = Vec::from_iter(others.map(|(prefix, row)| (*prefix, row.customer.clone())));
     owners.by_prefix.extend(kept);
+    for (prefix, row) in &file.live {
+        if is_listed_in_pieces(*prefix, &row.customer, &owners) {
+            owners.by_prefix.insert(*prefix, row.customer.clone());
+        }
+    }
     let mut changes = Changes::default();
     file.live.iter().for_each(|(prefix, row)| changes.review(*prefix, row, &file, &owners));
     changes.add_rows(&file, &owners);
@@ -172,6 +177,13 @@ fn around(prefix: IpNet) -> impl Iterator<Item = IpNet> {
 /// The narrowest entry that holds a prefix.
 fn holding<T>(all: &BTreeMap<IpNet, T>, prefix: IpNet) -> Option<(&IpNet, &T)> {
     around(prefix).find_map(|it| all.get_key_value(&it))
+}
+
+/// Whether narrower prefixes give a customer all of its row. The row then stays, with its limits for the whole and its rules.
+fn is_listed_in_pieces(row: IpNet, customer: &str, owners: &Owners) -> bool {
+    let inside = owners.by_prefix.range(row..).take_while(|(prefix, _)| row.contains(*prefix));
+    let pieces = inside.filter(|(_, owner)| *owner == customer).map(|(prefix, _)| *prefix);
+    !owners.by_prefix.contains_key(&row) && IpNet::aggregate(&pieces.collect()) == [row]
 }
 
 fn is_total(heading: &str) -> bool {

@@ -58,8 +58,8 @@ fn rows_that_leave_the_list_come_back_with_their_limits_and_notes() {
 
 #[test]
 fn a_prefix_that_is_split_or_merged_keeps_its_addresses_limits() {
-    let split = sync(FILE, &SAME.replace("10.1.0.0/23", "10.1.0.0/24\nbolt,10.1.1.0/24")).text;
-    assert!(split.ends_with("bolt,10.1.0.0/24,50k,,yes,\nbolt,10.1.1.0/24,50k,,yes,\n"), "{split}");
+    let split = sync(FILE, &SAME.replace("10.1.0.0/23", "10.1.0.0/24\nbolt,10.1.1.0/25")).text;
+    assert!(split.ends_with("bolt,10.1.0.0/24,50k,,yes,\nbolt,10.1.1.0/25,50k,,yes,\n"), "{split}");
     assert_eq!(sync(FILE, &SAME.replace("/23", "/22")).text, format!("{FILE}bolt,10.1.0.0/22,,,,\n"));
 }
 
