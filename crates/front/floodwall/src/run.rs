@@ -153,6 +153,7 @@ async fn keep_revoked(config: Config, node: Node, tokens: Tokens, mut noted: usi
 }
 
 fn files(config: &Config) -> Result<Files> {
+    config.check_hooks()?;
     let customers = config.customers_source()?;
     let texts = Some(PackedTexts::new(&config.source().text, &customers.text));
     let base = config.base_with(&customers).map_or(Base::Version(1), Base::Digest);
