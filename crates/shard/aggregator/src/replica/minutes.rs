@@ -113,7 +113,30 @@ impl Replica {
         let collectors = self.collectors[&self.plans.at(now.time.epoch()).version].iter();
         let kept_from = collectors.map(|id| self.streams.kept_from(*id)).min().unwrap_or(Epoch::MAX);
         let horizon = self.windows.horizon().min(first_horizon(now)).min(kept_from.max(oldest_kept(now)));
-        Outlook { held_open, horizon }
+        Outlook { held_open, horizon: horizon.max(self.closed_before) }
+    }
+
+    /// Gives up the minutes that went with the shard's disks, once no collector has more to send. The other shards' parts wait for that.
+    pub(super) fn close_lost_minutes(&mut self, now: Now) {
+        let has_sent_all = |id: &_| {
+            self.streams.unbroken_since(*id, now.instant).is_some_and(|at| now.instant - at >= RESENDS_OVER)
+        };
+        if !self.collectors[&self.plans.at(now.time.epoch()).version].iter().all(has_sent_all) {
+            return;
+        }
+        for start in (self.windows.horizon()..minute_of(self.started.time.epoch())).step_by(60) {
+            let is_lost = match self.windows.ledgers.range(start..start + 60).next() {
+                // No plan goes back beyond a restore.
+                None => self.were_saved.contains(&start) || start + 60 <= self.plans.at(start).from,
+                Some(_) => self.were_saved.contains(&start) && self.drafted.contains_key(&start),
+            };
+            if self.saved.contains(&start) {
+                continue;
+            } else if !is_lost || !self.has_copied(start) || self.awaits_replay(start, now) {
+                break;
+            }
+            self.closed_before = self.closed_before.max(start + 60);
+        }
     }
 
     /// A minute stays while it is being replayed, and then until the archive has had it.
@@ -165,9 +188,10 @@ impl Replica {
 
     /// Whether a draft is what the collectors have left of a minute that was saved on disks which may now be lost.
     fn is_remnant(&self, Draft { start, seconds, absent, .. }: &Draft) -> bool {
-        self.were_saved.contains(start)
-            && !self.saved.contains(start)
-            && (absent.is_some() || seconds.iter().any(|(second, _)| second.status != Status::Complete))
+        let is_partial =
+            absent.is_some() || seconds.iter().any(|(second, _)| second.status != Status::Complete);
+        !self.saved.contains(start)
+            && (*start < self.closed_before || (is_partial && self.were_saved.contains(start)))
     }
 
     /// Hands the archive each minute that has settled, and again whenever one of its windows changes.

@@ -101,6 +101,8 @@ pub struct Replica {
     saved: RangeSet<Epoch>,
     /// Those that were saved before its start, by the collectors' word.
     were_saved: RangeSet<Epoch>,
+    /// It has said that it will save no more minutes before this.
+    closed_before: Epoch,
     /// For each minute and collector, when the newest of its late records was read.
     late: BTreeMap<(Epoch, CollectorId), Time>,
     /// When a delta last came that was not new.
@@ -142,6 +144,7 @@ impl Replica {
             drafted: BTreeMap::new(),
             saved: RangeSet::new(),
             were_saved: RangeSet::new(),
+            closed_before: Epoch::MIN,
             late: BTreeMap::new(),
             resent_at: now.instant,
             started: now,

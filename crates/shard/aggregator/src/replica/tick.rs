@@ -57,6 +57,7 @@ impl Replica {
         // The seconds that a step back brings round again are this life's too.
         self.started.time = self.started.time.min(now.time);
         self.wasted_before = self.wasted_before.min(now.time.epoch());
+        self.closed_before = self.closed_before.min(minute_of(now.time.epoch()));
         let elapsed_ms = (now.instant - self.ticked.instant).as_millis() as i64;
         self.windows
             .skip(self.ticked.time.plus_ms(elapsed_ms).epoch()..now.time.plus_ms(-elapsed_ms).epoch(), now);
@@ -115,6 +116,7 @@ impl Replica {
 
     fn tidy(&mut self, now: Now) {
         self.forget_old_minutes(now);
+        self.close_lost_minutes(now);
         self.offer_rested(now);
         self.arbiter.tidy(now.time, self.windows.horizon(), now.instant);
         self.streams.forget_before(self.windows.horizon(), now.instant);

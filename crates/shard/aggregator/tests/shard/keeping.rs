@@ -314,6 +314,21 @@ async fn two_replicas_that_were_both_away_do_not_deny_a_minute_of_that_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_minute_that_went_with_every_disk_is_given_up_once_the_collectors_have_sent_all() {
+    let mut shard = Shard::start().await;
+    shard.run(300.0).await;
+    let start = shard.run_into_next_minute(75).await;
+    REPLICAS.into_iter().for_each(|name| shard.kill(name));
+    REPLICAS.into_iter().for_each(|name| wipe(&mut shard, name));
+    shard.run(2.0).await;
+    shard.collectors[0].say_saved(start);
+    shard.run(40.0).await;
+    // The other shards' parts of it are shown only after this.
+    let word = shard.ask("a", Request::Holdings { from: start, to: start + 60 }).await;
+    assert!(matches!(&word, Reply::Holdings(word) if word.never.contains(&start)), "{word:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pledge_never_lets_a_minute_be_saved_twice() {
     // `c` comes back to `b` as `a` is cut off. Some time later `c` is away again, and `b` returns to `a` on its old disk.
     for seconds_apart in [2.0, 4.0, 6.0, 8.0, 10.0, 14.0, 18.0] {
