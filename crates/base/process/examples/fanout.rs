@@ -73,7 +73,7 @@ fn run<T>(role: Role, node: impl Future<Output = T>) -> T {
         result = Some(node.await);
         std::io::Result::Ok(())
     };
-    process::block_on(role, keep).unwrap();
+    process::block_on(role, keep, async {}).unwrap();
     result.expect("the run was not interrupted")
 }
 

@@ -30,7 +30,7 @@ use floodwall_node::{Clock, Disk, Env, Monitor};
 const CONTROLLER_THREADS: usize = 4;
 /// Threads for work on the disk, and as many again for other long work. More work than this waits its turn.
 const BLOCKING_THREADS: usize = 16;
-/// How long writes that are under way get to finish when a node is told to stop.
+/// How long a node that is told to stop gets for its last work, and then for the writes that are under way.
 const STOP_PATIENCE: Duration = Duration::from_secs(2);
 /// The most that an aggregator delays a message to read it together with others.
 const NAP: Duration = Duration::from_millis(2);
@@ -111,8 +111,12 @@ pub async fn start(settings: Settings) -> Result<Env, StartError> {
     })
 }
 
-/// Runs a node until it fails, or until SIGTERM or SIGINT, which drop it and close its databases.
-pub fn block_on<E: From<io::Error>>(role: Role, node: impl Future<Output = Result<(), E>>) -> Result<(), E> {
+/// Runs a node until it fails, or until SIGTERM or SIGINT, which drop it and close its databases. It runs on during its `last_work`.
+pub fn block_on<E: From<io::Error>>(
+    role: Role,
+    node: impl Future<Output = Result<(), E>>,
+    last_work: impl Future,
+) -> Result<(), E> {
     // The usual soft limit of 1,024 descriptors is fewer than a large cluster's connections.
     let hard = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: hard, maximum: hard }).map_err(io::Error::from)?;
@@ -132,14 +136,18 @@ pub fn block_on<E: From<io::Error>>(role: Role, node: impl Future<Output = Resul
     let outcome = runtime.block_on(async {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let mut node = std::pin::pin!(node);
         tokio::select! {
             biased;
-            outcome = node => return outcome,
+            outcome = &mut node => return outcome,
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
         tracing::info!("stopping");
-        Ok(())
+        tokio::select! {
+            outcome = node => outcome,
+            _ = tokio::time::timeout(STOP_PATIENCE, last_work) => Ok(()),
+        }
     });
     runtime.shutdown_timeout(STOP_PATIENCE);
     outcome

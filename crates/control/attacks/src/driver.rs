@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::peers::Attacks;
 use crate::recorder::{BATCH, Tell};
-use crate::{Atlas, inquiries, newer, store, upkeep};
+use crate::{Atlas, inquiries, newer, store, upkeep, watch};
 
 pub(crate) const LISTEN_EVERY: Duration = Duration::from_millis(100);
 const SAVE_EVERY: Duration = Duration::from_millis(800);
@@ -102,5 +102,24 @@ async fn save(attacks: &Attacks) {
             }
             yield_now().await;
         }
+    }
+}
+
+impl Attacks {
+    /// For a controller that is stopping. The others may be too, and would then all lack the same seconds.
+    pub async fn save_last(&self) {
+        let mut records = Vec::new();
+        self.with_sources(|recorder, sources| {
+            recorder.hurry();
+            while !recorder.poll_records(sources, &mut records) {}
+        });
+        let now = self.controller.now().epoch();
+        if self.is_recording()
+            && let Some(watched) = self.on_disk(watch::read).await
+        {
+            let last = [self.since_last_note(&watched, now)].into_iter().collect();
+            self.on_disk(|database| watch::add(database, last)).await;
+        }
+        self.save(records).await;
     }
 }

@@ -326,6 +326,12 @@ impl Recorder {
         })
     }
 
+    /// Begins a round of saving in which every curve is due.
+    pub(crate) fn hurry(&mut self) {
+        self.saved_through = None;
+        self.open.values_mut().flatten().for_each(|open| open.saved_at = Time(0));
+    }
+
     /// Adds the parts of the next targets' records that are due to be saved. Returns whether the round is over.
     pub(crate) fn poll_records(&mut self, sources: Sources<'_>, records: &mut Vec<Record>) -> bool {
         let (now, current_in, tell) = (sources.now, self.current_at.epoch(), self.tell);

@@ -13,8 +13,10 @@ use crate::peers::Attacks;
 
 /// The end of each stretch, by its start.
 const WATCHED: TableDefinition<Epoch, Epoch> = TableDefinition::new("watched");
-/// The times are noted twice a minute, so a break up to this long says little.
-const BRIEF_SECONDS: i64 = 60;
+/// The times are noted twice in this long.
+const NOTED_WITHIN_SECONDS: i64 = 60;
+/// A proof stays fresh for so long, so a flood in a break that is no longer still gets its record.
+const BRIEF_SECONDS: i64 = 10;
 
 /// The times of which no attack can have a record.
 #[derive(Clone, Debug, Default)]
@@ -44,16 +46,23 @@ impl Attacks {
         if watched.is_empty() {
             watched.insert(self.first_watch(now));
         }
-        watched.insert(now..now + 1);
+        watched.insert(self.since_last_note(&watched, now));
         let before = watched.first().map_or(now, |first| first.start);
         let breaks = watched.gaps(&(before..now)).filter(|gap| gap.end - gap.start > BRIEF_SECONDS).collect();
         Unwatched { before, breaks }
     }
 
+    /// The seconds that the next note would add. A controller makes one whenever it begins to record.
+    pub(crate) fn since_last_note(&self, watched: &RangeSet<Epoch>, now: Epoch) -> Range<Epoch> {
+        let last = watched.last().map_or(now, |it| it.end.min(now));
+        (if self.is_recording() && now - last <= NOTED_WITHIN_SECONDS { last } else { now })..now + 1
+    }
+
     /// Where no controller has noted any time, the cluster is new or ran a version that may have kept no records.
     fn first_watch(&self, now: Epoch) -> Range<Epoch> {
         let began = self.controller.registry(|registry| registry.tenure().began());
-        (if (0..=60 + BRIEF_SECONDS).contains(&now.saturating_sub(began)) { began } else { now })..now + 1
+        (if (0..=60 + NOTED_WITHIN_SECONDS).contains(&now.saturating_sub(began)) { began } else { now })
+            ..now + 1
     }
 
     /// Whether any flood would now get a record, which takes a replica to prove it and a leader to commit it.
@@ -75,7 +84,8 @@ pub(crate) async fn note(attacks: &Attacks, noted_at: &mut Option<Time>) -> Opti
     if watched.is_empty() {
         watched.insert(all.unheard.is_empty().then(|| attacks.first_watch(now.epoch()))?);
     }
-    let since = noted_at.replace(now).filter(|at| (0..2000 * BRIEF_SECONDS).contains(&now.ms_since(*at)));
+    let since =
+        noted_at.replace(now).filter(|at| (0..2000 * NOTED_WITHIN_SECONDS).contains(&now.ms_since(*at)));
     watched.insert(since.unwrap_or(now).epoch()..now.epoch() + 1);
     attacks.on_disk(move |database| add(database, watched)).await
 }

@@ -95,6 +95,8 @@ pub(crate) struct Shared<M: Machine> {
     pub(crate) turns: Mutex<()>,
     /// Drawn at random for this process.
     pub(crate) life: u64,
+    /// The offer under which it has given a pledge. Whoever gives or takes back a pledge holds this lock.
+    pub(crate) given: Mutex<Option<u64>>,
     holding: std::sync::Mutex<Holding>,
     requests: mpsc::Sender<(NodeName, u64, Request)>,
 }
@@ -140,6 +142,7 @@ impl<M: Machine> Consensus<M> {
             obstacle: watch::Sender::default(),
             turns: Mutex::default(),
             life,
+            given: Mutex::default(),
             holding: Holding::new(life).into(),
             requests,
         }));

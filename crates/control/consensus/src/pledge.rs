@@ -1,4 +1,4 @@
-//! How one controller of three can vouch for another whose machine reboots while the third is drained and away.
+//! How one controller of three can vouch for another whose machine reboots while the third is away.
 //!
 //! A witness reboots with that machine, so too few can testify. The two controllers therefore pledge beforehand that each of their
 //! marks counts only once the other has noted it too. The holder of a pledge then knows the latest mark of the life that gave it.
@@ -7,7 +7,8 @@
 //! pledge. If the third controller was its leader, the holder has heard that one, which voids the pledge. And the witnesses know
 //! of the pledge first, so their word does not admit a life that has not heard the holder. A holder has pledges only in memory.
 //!
-//! Until the holder has given a pledge up, its giver cannot commit with the third controller alone. That is why it takes a drain.
+//! Until the holder has given a pledge up, its giver cannot commit with the third controller alone. So one is given only
+//! while the third is drained, or as the giver stops in good order.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -69,25 +70,41 @@ impl Holding {
 impl<M: Machine> Consensus<M> {
     /// Keeps a pledge with one of the other two controllers for as long as the other is drained and out of reach.
     pub async fn keep_pledge(&self, is_drained: impl Fn(&NodeName) -> bool) -> Infallible {
-        let (link, mut given) = (&self.0.link, None);
+        let link = &self.0.link;
         loop {
             sleep(LOOK_EVERY).await;
-            let Some(charter) = self.charter() else { continue };
-            let (present, away): (Vec<_>, Vec<_>) =
-                charter.others(&self.0.me).partition(|other| link.net.backlog(other).is_some());
-            let due = match (&present[..], &away[..]) {
-                ([holder], [third]) if is_drained(third) => Some(*holder),
-                _ => None,
-            };
+            let (Some(charter), mut given) = (self.charter(), self.0.given.lock().await) else { continue };
+            let due =
+                self.only_partner(&charter).filter(|[_, third]| is_drained(third)).map(|[holder, _]| holder);
             if let Some(holder) = link.pledge_holder(&charter).filter(|holder| due != Some(holder)) {
-                given = None;
+                *given = None;
                 if link.call(holder, Request::Redeem(self.0.life), TIMEOUT).await.is_some() {
                     link.pledged_to.send_replace(None);
                 }
             } else if let Some(holder) = due {
-                given = self.pledge(&charter, holder, given).await.or(given);
+                *given = self.pledge(&charter, holder, *given).await.or(*given);
             }
         }
+    }
+
+    /// For a member that is stopping. It gives a pledge if a controller and a witness are away, and never takes that back.
+    pub async fn leave_pledge(&self) {
+        let (link, given) = (&self.0.link, self.0.given.lock().await);
+        if let Some(charter) = self.charter()
+            && let Some([holder, _]) = self.only_partner(&charter)
+            && link.pledge_holder(&charter).is_none_or(|it| it == holder)
+            && charter.witnesses().any(|witness| link.net.backlog(witness).is_none())
+        {
+            self.pledge(&charter, holder, *given).await;
+        }
+        std::mem::forget(given);
+    }
+
+    /// The controller in reach and the one that is not, if the other two are that.
+    fn only_partner<'a>(&'a self, charter: &'a Charter) -> Option<[&'a NodeName; 2]> {
+        let (present, away): (Vec<_>, Vec<_>) =
+            charter.others(&self.0.me).partition(|other| self.0.link.net.backlog(other).is_some());
+        (present.len() == 1 && away.len() == 1).then(|| [present[0], away[0]])
     }
 
     /// Renews the pledge if the holder no longer has the one that was `given`. Returns the offer that it has taken up.

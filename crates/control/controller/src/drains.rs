@@ -71,6 +71,11 @@ impl Handle {
         self.0.state.borrow().drains.clone()
     }
 
+    /// Call it before this controller stops, so that it can rejoin after a reboot although another is away.
+    pub async fn leave_pledge(&self) {
+        self.0.consensus.leave_pledge().await;
+    }
+
     /// Commits a drain that has been found safe `beside` these. It replaces any of the same target.
     /// Returns the nodes and the end that were committed, which for a repeat are the first try's.
     pub async fn begin_drain(

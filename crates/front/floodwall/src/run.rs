@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::pin::Pin;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use floodwall_config::{Config, Node};
@@ -10,9 +12,14 @@ use floodwall_model::Role;
 use floodwall_node::{Tokens, http};
 use floodwall_process as process;
 use nix::sys::signal::Signal;
+use tokio::sync::oneshot;
 
 /// Set to a process id by a launcher whose nodes must not outlive it.
 pub(crate) const PARENT: &str = "FLOODWALL_PARENT";
+/// While a controller is away, a replica stops this much later. Its machine's own controller needs it to witness a pledge.
+const LAST_WITNESSING: Duration = Duration::from_millis(500);
+
+type LastWork = Pin<Box<dyn Future<Output = ()>>>;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -27,10 +34,15 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.dir)?;
     let node = config.node(&args.node)?;
     let _log = process::init_logging();
-    process::block_on(node.role, serve(&config, node))
+    let (sender, mut last_work) = oneshot::channel::<LastWork>();
+    process::block_on(node.role, serve(&config, node, sender), async move {
+        if let Ok(work) = last_work.try_recv() {
+            work.await;
+        }
+    })
 }
 
-async fn serve(config: &Config, node: &Node) -> Result<()> {
+async fn serve(config: &Config, node: &Node, on_stop: oneshot::Sender<LastWork>) -> Result<()> {
     let credentials = config.secrets().credentials(node)?;
     credentials.check()?;
     let env = process::start(process::Settings {
@@ -66,6 +78,13 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
 
         Role::Aggregator => {
             serve_http(axum::Router::new()).await?;
+            let (net, all) =
+                (env.net.clone(), config.nodes().filter(|it| it.role == Role::Controller).count());
+            drop(on_stop.send(Box::pin(async move {
+                if net.connected(Role::Controller).len() + 1 == all {
+                    tokio::time::sleep(LAST_WITNESSING).await;
+                }
+            })));
             floodwall_aggregator::run(env).await;
             Ok(())
         }
@@ -95,6 +114,10 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
             let attacks =
                 floodwall_attacks::start(controller.clone(), floodwall_api::routes::rule::tell, atlas)?;
             attacks.register(&monitor);
+            let (leaving, records) = (controller.clone(), attacks.clone());
+            drop(on_stop.send(Box::pin(async move {
+                tokio::join!(leaving.leave_pledge(), records.save_last());
+            })));
             let api = floodwall_api::Api::new(controller.clone(), attacks.clone(), config.clone());
             floodwall_hooks::start(
                 controller,

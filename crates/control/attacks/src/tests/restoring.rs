@@ -152,15 +152,17 @@ async fn the_only_copy_of_newer_records_is_merged_with_the_backups() {
 
 #[tokio::test(start_paused = true)]
 async fn a_time_with_no_leader_is_unwatched() {
-    let mut cluster = Cluster::holding(0).await;
-    pass(1.2).await;
-    NAMES[1..].iter().for_each(|name| cluster.kill(name));
-    pass(0.4).await;
-    for name in &NAMES[1..] {
-        cluster.restart(name, Some).await;
+    for slices in [0.1, 0.4] {
+        let mut cluster = Cluster::holding(0).await;
+        pass(1.2).await;
+        NAMES[1..].iter().for_each(|name| cluster.kill(name));
+        pass(slices).await;
+        for name in &NAMES[1..] {
+            cluster.restart(name, Some).await;
+        }
+        pass(0.6).await;
+        assert_eq!(unwatched_slices(&cluster, NAMES[0], 3).await, [1]);
     }
-    pass(0.6).await;
-    assert_eq!(unwatched_slices(&cluster, NAMES[0], 3).await, [1]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -569,3 +569,16 @@ async fn no_life_of_a_member_commits_behind_the_back_of_the_holder_of_its_pledge
         cluster.push(third, 2).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_that_stops_in_good_order_beside_a_dead_one_commits_again() {
+    let mut cluster = Cluster::running(3).await;
+    let [first, second, third] = cluster.roles().await;
+    [third, WITNESSES[2]].into_iter().for_each(|name| cluster.kill(name));
+    sleep(Duration::from_secs(10)).await;
+    cluster.push(first, 1).await.unwrap();
+    cluster.members[second].leave_pledge().await;
+    let image = cluster.world.disk_image(second);
+    reboot_second_machine(&mut cluster, second, image).await;
+    assert_eq!(cluster.read_soon(second).await, [1]);
+}
