@@ -8,11 +8,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const CHANGED: &str = "has changed, so its step in the converter must change too";
-/// The fields that no release reads any more. An incident's `worst` only stood for what its pages had said, which the hooks keep.
-const DISUSED: [&str; 1] = ["worst"];
+/// The one field that is dropped, and a neighbour that tells its struct. An incident's `worst` only stood for what its pages
+/// had said, which the hooks keep.
+const DISUSED: [&str; 2] = ["worst", "is_paged"];
 
 /// A value whose fields and variants have kept their names. Their order may have changed, and a new field gets its
-/// `#[serde(default)]`, or `None`.
+/// `#[serde(default)]`, which must be empty, zero, false or `None`.
 #[track_caller]
 pub(crate) fn same<T: Serialize + DeserializeOwned>(old: &impl Serialize) -> T {
     let mut bytes = Vec::new();
@@ -58,13 +59,31 @@ fn tree(value: &impl Serialize) -> Value {
 fn is_kept(old: &Value, new: &Value) -> bool {
     match (old, new) {
         (Value::Map(old), Value::Map(new)) => {
+            let had = |name: &Value| old.iter().any(|(key, _)| key == name);
             let mut used =
-                old.iter().filter(|(name, _)| name.as_text().is_none_or(|it| !DISUSED.contains(&it)));
+                old.iter().filter(|(name, _)| name.as_text() != Some(DISUSED[0]) || !had(&DISUSED[1].into()));
             used.all(|(name, old)| new.iter().any(|(key, new)| key == name && is_kept(old, new)))
+                && new.iter().all(|(name, value)| had(name) || (name.is_text() && is_blank(value)))
         }
         (Value::Array(old), Value::Array(new)) => {
             old.len() == new.len() && old.iter().zip(new).all(|(old, new)| is_kept(old, new))
         }
         _ => old == new,
     }
+}
+
+fn is_blank(value: &Value) -> bool {
+    match value {
+        Value::Map(fields) => fields.iter().all(|(name, value)| name.is_text() && is_blank(value)),
+        Value::Array(items) => items.iter().all(is_blank),
+        _ => [Value::Null, false.into(), 0.into(), 0.0.into(), "".into()].contains(value),
+    }
+}
+
+#[test]
+fn a_value_may_gain_only_blank_fields_and_lose_only_an_incidents_worst() {
+    let old = tree(&fields! { worst: 1, size: 2 });
+    assert!(is_kept(&old, &tree(&fields! { size: 2, worst: 1, added: false })));
+    assert!(!is_kept(&old, &tree(&fields! { size: 2, worst: 1, added: true })));
+    assert!(!is_kept(&old, &tree(&fields! { size: 2 })));
 }
