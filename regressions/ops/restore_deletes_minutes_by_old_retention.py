@@ -10,7 +10,6 @@ With --control the controller is backed up after the reload. It takes about twel
 """
 
 import os
-import re
 import time
 
 import fast_time_rig
@@ -41,11 +40,6 @@ class Aged(Cluster):
         code, answer = self.api(f"/series/minutes?from={since}&to={self.now()}")
         return {point["epoch"] for point in answer["points"] if point["status"]} if code == 200 else set()
 
-    def held(self):
-        """The minutes that every replica has. At speed they may take themselves to be short of time, and answer only this."""
-        pages = [self.ask(name, "/metrics")[1] for name in self.role("aggregator")]
-        return min(sum(map(int, re.findall(r"^floodwall_archive_saved_minutes (\d+)", page, re.MULTILINE))) for page in pages)
-
     def retain(self, days):
         path = self.dir + "/floodwall.toml"
         write(path, "\n".join(f"retention_days = {days}" if line.startswith("retention_days") else line for line in read(path).split("\n")))
@@ -56,10 +50,10 @@ class Aged(Cluster):
         self.start(*[name for name in self.nodes if name != "enforcer-0"])
 
         def is_old():
-            say(count := self.held(), "minutes are saved of", (self.now() - since) // 60)
+            say(count := len(self.saved(since)), "minutes are saved of", (self.now() - since) // 60)
             return count >= MINUTES
         if not until(is_old, 820, 10):
-            raise NotJudged(f"only {self.held()} minutes were saved")
+            raise NotJudged(f"only {len(self.saved(since))} minutes were saved")
         self.set_pace(1)
 
     def restore_whole(self, since):
