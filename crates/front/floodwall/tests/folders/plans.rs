@@ -65,6 +65,18 @@ fn an_older_copy_is_known_whatever_a_pull_brings_at_once_and_whatever_it_puts_ba
 }
 
 #[test]
+fn controllers_do_not_start_with_files_that_lack_a_hook_in_force() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    let second = copy_of(cluster.dir());
+    append(second.path(), "floodwall.toml", "\n[[hook]]\nname = 'noc'\ncommand = ['/bin/true']\n");
+    succeed_in(second.path(), &["reload"]);
+    cluster.succeed(&["plan", "pull"]);
+    (0..3).for_each(|number| cluster.kill(&format!("controller-{number}")));
+    cluster.start_all();
+    assert!(in_force(&cluster, "config").contains("'noc'"));
+}
+
+#[test]
 fn a_folder_that_lacks_a_new_hook_neither_gets_it_by_a_pull_nor_removes_it() {
     let cluster = Cluster::start(BINARY, Spec::default());
     let second = copy_of(cluster.dir());

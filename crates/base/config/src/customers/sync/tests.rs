@@ -32,6 +32,7 @@ fn sync(file: &str, rows: &str) -> Synced {
 fn a_list_that_gives_no_address_another_owner_changes_no_byte() {
     assert_eq!(sync(FILE, &format!("{SAME}{SAME}acme,10.0.7.0/24\n")).text, FILE);
     assert_eq!(sync_with(FILE, "customer,prefix\nacme,10.0.0.0/16\n", true).text, FILE);
+    assert_eq!(sync(FILE, &SAME.replace("0/23", "0/24\nbolt,10.1.1.0/25\nbolt,10.1.1.128/25")).text, FILE);
 }
 
 #[test]
