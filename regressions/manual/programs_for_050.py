@@ -149,7 +149,11 @@ def offers(program):
         for number, line in enumerate(REQUESTS.strip().splitlines()):
             method, path, *body = fill(line).split(" ", 2)
             answers[f"{number} {line}"] = cluster.api(path, json.loads(body[0]) if body else None, method)
+            if (method, path) == ("POST", "/rules"):
+                until(lambda: all(it["installed_at"] for it in cluster.get("/rules")["rules"]), 5)
         answers["GET /filters"] = cluster.ask("enforcer-0", "/api/v1/filters")
+        # Both versions save a changed rule's record up to a second later, and only then list it.
+        until(lambda: any(it["rate_limit_bps"] for it in cluster.get("/attacks")["attacks"]), 5)
         for line in COMMANDS.strip().splitlines():
             done = cluster.cli(*shlex.split(fill(line)))
             is_json = done.stdout[:1] in ("{", "[")
