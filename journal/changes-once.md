@@ -27,5 +27,16 @@ Three machines each have a controller and a replica. The first hears nothing fro
 
 The first machine's memory and the second's disk are the same in both, so the controllers wait, and floods are blocked meanwhile. `second_machine_returns` in the consensus tests stages both. The same holds for a minute that ended during the reboot, and for a power cut everywhere.
 
-The second could pledge beforehand to have no dealings with the third, as replicas do for ten seconds. A pledge that outlasts a reboot would stall commits for as long whenever the third returns just as the first fails, which breaks the same promise.
-That cost would be fair while the third is drained. It has not been built, so the case stays a known issue.
+The twin needs the second machine to be free to deal with the third. These ways to tell a current disk from a copy were weighed.
+
+| option | verdict |
+| --- | --- |
+| A mark of an orderly stop in the data folder. | Not built. A backup of a stopped node has it too. |
+| Inode numbers, or a file beside the data folder. | Not built. A snapshot of the whole disk brings them back too. |
+| A farewell to the first controller, with the last mark. | Not built. A life in between could commit with the third machine, and the first would not know. |
+| A pledge to tell the first of every mark, whenever the third is away. | Not built. Commits would stall each time that a cut moves from the third machine to the first. |
+| That pledge, while the third is drained and away, or at an orderly stop beside a missing controller and witness. | Taken. The witnesses hold it too, so it binds a later life on any disk. `crates/control/consensus/src/pledge.rs` has the argument. |
+
+A pledge costs one more sync for each commit. While a controller is away, a replica stops half a second later, so that it can witness one. If the holder dies just as the third returns, commits wait for the holder. Five controllers give no pledges.
+
+A minute that ends during a reboot still waits for the third machine, however the second stopped. The second may have started meanwhile on an older copy of its disk, saved that minute with the third while both were cut off, and then gone back to the newer copy. Two replicas must save a minute with no controller, so nothing could tell that life of a pledge. `a_pledge_never_lets_a_minute_be_saved_twice` and `a_minute_that_waits_for_a_dead_replica` hold the safe side.

@@ -461,7 +461,14 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Clocks that ran ahead for seconds emptied minutes](short-clock-step-emptied-minutes.md)
 - [A restarted collector forgot a silent line card](restart-forgot-a-silent-card.md)
 - [A router that had left a dead collector was awaited there](moved-router-awaited-after-a-restart.md)
-- [A stopped collector's spool can save low minutes (open)](spool-saves-low-minutes.md)
+- [A stopped collector's spool saved low minutes](spool-saves-low-minutes.md)
+- [A restored shard hid the other shards' minutes](restored-shard-hid-minutes.md)
+- [An orderly stop lost the last seconds of open attacks' curves](stop-lost-the-end-of-curves.md)
+- [A rule's installation was shown before its commit](installation-shown-before-its-commit.md)
+- [A restart could drop a hook that another folder had added](start-dropped-a-hook.md)
+- [A list that only split a prefix ended an operator's rule](split-list-ended-a-rule.md)
+- [Retiring a collector left its router unheard](retirement-left-a-router-unheard.md)
+- [A machine that rebooted beside a missing one never rejoined](reboot-beside-a-missing-machine.md)
 
 ## Damaged and full disks
 

@@ -4,12 +4,10 @@
 
 **How it showed.** Four seconds after half of a router's export began at a second collector, the first was drained, and a flood was not blocked.
 
-**Cause.** Replicas left feeds younger than ten seconds out when they looked for split routers.
+**Cause.** When they looked for split routers, replicas left out feeds that were younger than ten seconds, or had been silent for as long.
 
-**Fix.** A drain does not count on an export that is warming up.
+**Fix.** Every feed counts until it has moved or is forgotten. Two pass for copies if that is proved, or if ten seconds have shown no miss. So a part that has stopped can refuse a drain for six minutes.
 
-**What failed.** Letting young feeds pass for copies only once that is proved mended the script. But the dashboard's test of planned work then never got its drain, so that was undone. That test's two senders keep separate timers, and may not be true copies.
+**What failed.** A first form of this was undone, because the dashboard's test of planned work never got its drain. That test had two senders with separate timers, whose records' times need not agree. It now sends each datagram to both collectors.
 
-**Still open.** A part that has warmed up and is under ten seconds old may be overlooked. A part that has sent nothing for ten seconds is left out, since it may have moved, while its collector still calls the router live. `regressions/ops/drain_trusts_a_sparse_part.py` shows it.
-
-**Test.** `regressions/ops/drain_just_after_a_router_is_split.py`.
+**Test.** `drain_just_after_a_router_is_split.py` and `drain_trusts_a_sparse_part.py` in `regressions/ops/`.

@@ -510,11 +510,13 @@ async fn a_machine_that_returns_on_an_old_copy_waits_for_the_one_that_it_committ
     assert_eq!(cluster.read_soon(first).await, [1, 2]);
 }
 
+/// Neither machine can tell this from the case above.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "does not answer")]
-async fn known_issue_a_machine_that_reboots_beside_a_dead_one_commits_again() {
+async fn a_machine_that_crashes_as_another_dies_waits_for_that_one_too() {
     let mut cluster = Cluster::running(3).await;
-    let [first, _] = second_machine_returns(&mut cluster, false).await;
+    let [first, third] = second_machine_returns(&mut cluster, false).await;
+    cluster.assert_all_wait().await;
+    cluster.start(third).await;
     assert_eq!(cluster.read_soon(first).await, [1]);
 }
 
