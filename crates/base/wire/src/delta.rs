@@ -52,7 +52,7 @@ pub struct Kept {
     pub count: u64,
     /// The `read_at` of the first of those.
     pub since: Option<Time>,
-    /// It has some of an earlier incarnation's too.
+    /// It owes some of an earlier incarnation's too.
     pub has_earlier: bool,
 }
 

@@ -107,7 +107,7 @@ impl Ledger {
 struct ShardOutbox {
     kept: BTreeMap<u64, Kept>,
     debts: BTreeMap<NodeName, Debt>,
-    /// Deltas made after this are kept though nobody is owed them. `None` for an earlier incarnation's stream.
+    /// Deltas made after this are kept though nobody is owed them. `None` until a replica has said.
     unsaved_after: Option<Instant>,
     /// The deltas before this one are on the shelf.
     shelved_before: u64,
@@ -184,17 +184,14 @@ impl Outbox {
         delta::Kept {
             count: first.map_or(0, |(first, _)| sequence.saturating_sub(*first)),
             since: first.and_then(|(_, kept)| kept.read_at),
-            has_earlier: streams.any(|((_, other), _)| *other != incarnation),
+            has_earlier: streams.any(|((_, other), it)| {
+                *other != incarnation && it.debts.values().any(|debt| !debt.owed.is_empty())
+            }),
         }
     }
 
     /// Keeps a delta that the caller is sending to its replicas now.
     pub(crate) fn keep(&mut self, id: DeltaId, frame: Frame, read_at: Time, now: Instant) {
-        self.streams
-            .entry((id.shard, id.incarnation))
-            .or_default()
-            .unsaved_after
-            .get_or_insert(Instant(i64::MIN));
         // A new frame has up to as much again of spare room.
         let frame = Some(Frame(frame.0.to_vec().into()));
         self.insert(id, Kept { frame, place: None, made: now, read_at: Some(read_at), spooled: false });
@@ -223,10 +220,16 @@ impl Outbox {
         stream.kept.insert(id.sequence, kept);
     }
 
-    /// A replica has connected. Whatever was on its way before is lost.
+    /// A replica has connected. Whatever was on its way before is lost. It may have restarted, and could not ask for an
+    /// earlier incarnation's deltas, so it is owed those again.
     pub(crate) fn handle_up(&mut self, replica: &str) {
         self.credits.insert(replica.into(), FIRST_CREDIT_BYTES);
-        for debt in self.streams.values_mut().filter_map(|stream| stream.debts.get_mut(replica)) {
+        for ShardOutbox { kept, debts, aged_before, .. } in self.streams.values_mut() {
+            let Some(debt) = debts.get_mut(replica) else { continue };
+            for (&sequence, _) in kept.iter().take_while(|(_, kept)| kept.read_at.is_none()) {
+                debt.owed.insert(only(sequence));
+                *aged_before = 0;
+            }
             debt.to_resend = debt.owed.clone();
         }
     }
@@ -272,9 +275,10 @@ impl Outbox {
                     debt.to_resend.insert(only(sequence));
                 }
                 let saved_through = Instant(now.0.saturating_sub((Instant(0) + ack.keep_for).0));
-                stream.unsaved_after = stream.unsaved_after.map(|known| known.max(saved_through));
+                stream.unsaved_after = stream.unsaved_after.max(Some(saved_through));
             }
-            for range in paid {
+            // An earlier incarnation's are all paid before their minute is saved.
+            for range in paid.into_iter().chain(Some(0..0)) {
                 stream.forget_paid(key, range, &mut self.ledger);
             }
         }
@@ -338,7 +342,7 @@ impl Outbox {
 
 impl ShardOutbox {
     fn is_unsaved(&self, kept: &Kept) -> bool {
-        self.unsaved_after.is_some_and(|after| kept.made > after)
+        Some(kept.made) > self.unsaved_after
     }
 
     fn forgive(&mut self, sequence: u64) {

@@ -293,3 +293,16 @@ fn the_spool_never_holds_a_delta_without_the_minutes_that_are_known_to_be_saved(
     outbox.handle_ack(REPLICAS[0], &Ack { saved: Some(0..120), ..Ack::default() }, at(4));
     assert_eq!(outbox.into_bequest().saved, through(120));
 }
+
+#[test]
+fn an_earlier_incarnations_deltas_go_to_each_new_replica_until_their_minute_is_saved() {
+    let mut outbox = outbox();
+    outbox.restore(DeltaId { shard: 0, incarnation: 0, sequence: 0 }, Frame(vec![9].into()), at(0));
+    outbox.enforce_bounds(at(600));
+    REPLICAS.into_iter().for_each(|replica| outbox.handle_ack(replica, &unsaved(0..1), at(600)));
+    outbox.handle_up("a");
+    assert_eq!(resent(&mut outbox, at(601)), [9]);
+    ack(&mut outbox, "a", 0, 0..1, at(602));
+    outbox.handle_up("a");
+    assert_eq!(resent(&mut outbox, at(603)), [0; 0]);
+}
