@@ -24,7 +24,13 @@ impl Hearing {
         let routers: BTreeMap<_, _> =
             routers.flat_map(|it| it.addresses().map(move |address| (address, it))).collect();
         let (mut hearing, split) = (Self::default(), split_exporters(api));
-        let counted = exporters.iter().filter(|one| one.is_live() && one.health.is_readable());
+        // The replicas know nothing of a collector that gets only a router's counters or templates.
+        let is_busy = |one: &&Exporter| one.is_live() && one.health.records_per_second > 1;
+        let busy = BTreeSet::from_iter(exporters.iter().filter(is_busy).map(|one| one.health.address));
+        let has_records =
+            |one: &&Exporter| one.health.records_per_second > 0 || !busy.contains(&one.health.address);
+        let counted =
+            exporters.iter().filter(|one| one.is_live() && one.health.is_readable()).filter(has_records);
         for Exporter { collector, health, .. } in counted {
             let mut add = |address| _ = hearing.0.entry(address).or_default().insert(collector.clone());
             match routers.get(&health.address).and_then(|router| Some((router, router.exports?))) {

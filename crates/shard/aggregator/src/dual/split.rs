@@ -28,12 +28,16 @@ impl Receivers {
 
     /// Feeds that this shard cannot compare pass once they have had the time to show a difference, and have shown none.
     fn has_all_of(&self, copy: Feed, feed: Feed) -> bool {
+        let misses = |one, other| self.votes(one, other).is_often_missed();
         let is_tried = |one, other| {
             self.all[&one].clued_at.is_some_and(|[first, last]| last - first >= PRESENCE)
-                && !self.votes(one, other).is_often_missed()
+                && !misses(one, other)
         };
         match self.likeness(feed, copy) {
-            Likeness::Copies => !self.has_more_than(feed, copy),
+            // Only kin are sure to give a record the same print.
+            Likeness::Copies if feed.kin == copy.kin && misses(feed, copy) => false,
+            // Copies that stamp a few records differently each seem to have more.
+            Likeness::Copies => !self.has_more_than(feed, copy) || self.has_more_than(copy, feed),
             Likeness::Different | Likeness::SeemDifferent => false,
             Likeness::Unknown => is_tried(feed, copy) && is_tried(copy, feed),
         }
