@@ -40,7 +40,8 @@ pub(crate) fn run(Args { dir, from }: Args) -> Result<()> {
     output::line(match from {
         Some(name) => format!(
             "Move {name}'s data folder aside, and put its backup in its place. The cluster goes on from that, with no drains.\n\
-             If the old folder has an attacks.redb, move that into the new one as attacks-newer.redb."
+             If the old folder has an attacks.redb, move that into the new one as attacks-newer.redb.\n\
+             If an earlier try has done both, leave the folder as it is."
         ),
         None => "The cluster goes on from the newest data that any controller has, or from its files if none has any.".into(),
     })?;
