@@ -462,6 +462,9 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A restarted collector forgot a silent line card](restart-forgot-a-silent-card.md)
 - [A router that had left a dead collector was awaited there](moved-router-awaited-after-a-restart.md)
 - [A stopped collector's spool saved low minutes](spool-saves-low-minutes.md)
+- [A restore that was started again lost the newer attack records](second-try-of-a-restore-lost-records.md)
+- [A restarted collector let its spool go too soon](spool-let-go-too-soon.md)
+- [A drain trusted a collector that got only some of an export](drain-trusted-a-thin-copy.md)
 - [A restored shard hid the other shards' minutes](restored-shard-hid-minutes.md)
 - [An orderly stop lost the last seconds of open attacks' curves](stop-lost-the-end-of-curves.md)
 - [A rule's installation was shown before its commit](installation-shown-before-its-commit.md)
