@@ -143,6 +143,9 @@ def offers(program):
         values = {"rule": rule, "ended": ended, "minute": minute, "end": minute + 60, "second": now - 8, "later": now - 6,
                   "customers": json.dumps(CUSTOMERS.replace("100k", "150k"))}
 
+        def are_installed():
+            return all(it["installed_at"] for it in cluster.get("/rules")["rules"])
+
         def fill(line):
             return re.sub(r"\$(\w+)", lambda found: str(values[found[1]]), line)
 
@@ -150,12 +153,14 @@ def offers(program):
             method, path, *body = fill(line).split(" ", 2)
             answers[f"{number} {line}"] = cluster.api(path, json.loads(body[0]) if body else None, method)
             if (method, path) == ("POST", "/rules"):
-                until(lambda: all(it["installed_at"] for it in cluster.get("/rules")["rules"]), 5)
+                until(are_installed, 5)
         answers["GET /filters"] = cluster.ask("enforcer-0", "/api/v1/filters")
         # Both versions save a changed rule's record up to a second later, and only then list it.
         until(lambda: any(it["rate_limit_bps"] for it in cluster.get("/attacks")["attacks"]), 5)
         for line in COMMANDS.strip().splitlines():
             done = cluster.cli(*shlex.split(fill(line)))
+            if line.startswith("rules add"):
+                until(are_installed, 5)
             is_json = done.stdout[:1] in ("{", "[")
             answers[line] = done.returncode, json.loads(done.stdout) if is_json else dict.fromkeys(done.stdout.splitlines()[:line == "export"])
         print(program, {name: code for name, (code, _) in answers.items() if code not in (0, 200)})

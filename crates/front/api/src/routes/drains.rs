@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use utoipa::ToSchema;
 
-use super::hearing::{Hearing, routers_of};
+use super::hearing::{Hearing, full_exports, routers_of};
 use super::plans::texts::InForce;
 use super::{cluster, json, rules};
 use crate::offload::offload;
@@ -95,8 +95,8 @@ pub(super) async fn begin(
     }
     let (target, names) = resolve(&api, target).await?;
     let others = api.controller.drains();
+    let mut exporters = full_exports(&api).await;
     let Json(status) = cluster::status(State(api.clone())).await;
-    let mut exporters = cluster::exporters(State(api.clone())).await.0.exporters;
     // The replicas have not yet said whether a new export is a copy.
     exporters.retain(|it| it.health.state != ExporterState::WarmingUp);
     let hearing = Hearing::of(&api, &exporters);

@@ -2,15 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::time::Duration;
 
 use axum::extract::State;
 use floodwall_model::routers::ExportKind;
 use floodwall_model::{ExporterState, NodeName, Plan, Role};
+use itertools::Itertools;
 use serde::Deserialize;
 
 use super::cluster::{self, Exporter};
 use super::present::some_of;
 use crate::Api;
+
+/// Two collectors measure one export's rate over different seconds, so a difference must show so many times in a row.
+const LOOKS: usize = 4;
 
 /// By an exporter's address, the collectors that now get all of its traffic.
 #[derive(Default)]
@@ -87,4 +92,31 @@ pub(super) async fn left_unheard(api: &Api, plan: &Plan) -> Option<String> {
     (!unheard.is_empty()).then(|| {
         format!("without the retired collectors, none would hear {}", some_of(&Vec::from_iter(unheard)))
     })
+}
+
+/// The exports, less those that steadily have fewer records than another collector gets from the same address.
+pub(super) async fn full_exports(api: &Api) -> Vec<Exporter> {
+    let look = async || cluster::exporters(State(api.clone())).await.0.exporters;
+    let mut exporters = look().await;
+    let mut thin = thin_exports(&exporters);
+    for _ in 1..LOOKS {
+        if !thin.is_empty() {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            thin = &thin & &thin_exports(&look().await);
+        }
+    }
+    exporters.retain(|it| !thin.contains(&(it.health.address, it.collector.clone())));
+    exporters
+}
+
+/// Those that lack over a tenth, beyond what chance explains.
+fn thin_exports(exporters: &[Exporter]) -> BTreeSet<(IpAddr, NodeName)> {
+    let live = exporters.iter().filter(|it| it.is_live());
+    let most =
+        live.clone().map(|it| (it.health.address, it.health.records_per_second)).into_grouping_map().max();
+    let thin = live.filter(|Exporter { health, .. }| {
+        let most = most[&health.address] as f64;
+        (health.records_per_second as f64) < 0.9 * most - 2.0 * most.sqrt()
+    });
+    thin.map(|it| (it.health.address, it.collector.clone())).collect()
 }
