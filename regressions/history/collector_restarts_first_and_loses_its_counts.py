@@ -20,7 +20,7 @@ def main():
         time.sleep(minute + 40 - time.time())
         if not CONTROL:
             cluster.restart("collector-0")
-            time.sleep(float(os.environ.get("GAP", 4)))
+            time.sleep(float(os.environ.get("GAP", "4")))
         rest = [name for name in cluster.nodes if CONTROL or name != "collector-0"]
         cluster.stop(*rest)
         cluster.start(*rest)
