@@ -96,7 +96,6 @@ impl Sender {
     async fn with_recorded_peak(&self, event: &Event) -> Event {
         let mut event = event.clone();
         if event.kind == EventKind::End
-            && event.rule.reassigned_at().is_none()
             && let Some(peak) = self.peak(event.rule.id()).await
         {
             let rule = Arc::make_mut(&mut event.rule);

@@ -188,8 +188,9 @@ fn headline(event: &Event, reach: Reach) -> String {
     format!("{state}{part}: {} ({customer}){rate}{simulated}", rule.target())
 }
 
+/// That of a rule which has changed hands may be an earlier owner's.
 fn peak(rule: &Rule) -> Option<String> {
-    (rule.peak != Volume::ZERO).then(|| traffic(rule.peak))
+    (rule.peak != Volume::ZERO && rule.reassigned_at().is_none()).then(|| traffic(rule.peak))
 }
 
 fn facts(rule: &Rule) -> impl Iterator<Item = (&'static str, String)> {

@@ -197,9 +197,6 @@ impl Rule {
     /// Records a change.
     pub fn note(&mut self, at: Time, change: Change) {
         self.lifting.follow(&change);
-        if change == Change::Reassigned {
-            self.peak = Volume::ZERO;
-        }
         if self.timeline.len() == TIMELINE_STEPS {
             let last_reassigned = self.timeline.iter().rposition(|step| step.change == Change::Reassigned);
             self.timeline.remove(1 + usize::from(last_reassigned == Some(1)));
