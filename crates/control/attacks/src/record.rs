@@ -32,6 +32,8 @@ pub struct Head {
     /// As in [`Attack`].
     #[serde(default)]
     pub(crate) postponed_ms: i64,
+    #[serde(default)]
+    pub(crate) gave_way: bool,
     /// Earlier seconds are another owner's or another attack's.
     pub(crate) counts_from: Epoch,
     /// When the recorder last added to it or, once it has ended, when its story was told.
@@ -44,7 +46,7 @@ pub struct Head {
 
 impl Head {
     pub(crate) fn of(attack: &Attack, rule: &Rule, totals: Totals, updated_at: Time) -> Self {
-        let Attack { target, began_at, ended_at, postponed_ms, counts_from, .. } = *attack;
+        let Attack { target, began_at, ended_at, postponed_ms, gave_way, counts_from, .. } = *attack;
         let (id, customer) = (attack.id.clone(), attack.customer.clone());
         Self {
             id,
@@ -53,6 +55,7 @@ impl Head {
             began_at,
             ended_at,
             postponed_ms,
+            gave_way,
             counts_from,
             updated_at,
             totals,
@@ -120,7 +123,8 @@ impl Head {
 
     /// An operator's rule, and one that came with its target, are attacks only once they have met a flood.
     pub fn is_attack(&self) -> bool {
-        self.totals.flood.is_some() || (self.gist.incident.is_some() && !self.is_inherited())
+        !self.gave_way
+            && (self.totals.flood.is_some() || (self.gist.incident.is_some() && !self.is_inherited()))
     }
 
     /// The seconds that its curve spans. The newest seconds of one that goes on are still being reported.

@@ -393,8 +393,19 @@ impl Reconciler {
             Wish::Wait | Wish::Off => unheard,
         };
         let is_on = rule.is_some();
-        let harms_told = heard.filter(|_| was_on).unwrap_or(0) & (HARMS[0] | HARMS[1]);
-        rule = self.untold_harm(subject, harms_told, ledger).filter(|_| is_on).or(rule);
+        let mut harms_told = heard.filter(|_| was_on).unwrap_or(0) & (HARMS[0] | HARMS[1]);
+        // A page must not go on saying that a flood is not blocked, or it would also stand for the next that really is not.
+        let is_outdated = harms_told & HARMS[0] != 0
+            && matches!(subject, Subject::Incident(id) if ledger.is_all_filtered(id));
+        harms_told &= if is_outdated { HARMS[1] } else { harms_told };
+        let mut untold = self.untold_harm(subject, harms_told, ledger).filter(|_| is_on);
+        let is_early = |it: &Rule| it.ending.is_none() && it.is_forerunner(now);
+        self.watched.extend(untold.take_if(|it| is_early(it)).map(|_| subject.clone()));
+        rule = untold.or(rule);
+        if rule.as_deref().is_some_and(is_early) {
+            self.watched.insert(subject.clone());
+            return None;
+        }
         let like = |is_on| if is_on { Strays::Ons } else { Strays::Offs };
         let unseen = last.filter(|last| !last.has_ended).map(|last| (like(last.is_on), last.called_at));
         let stray = (unseen.into_iter().chain(last.and_then(|last| last.stray)))
@@ -419,7 +430,8 @@ impl Reconciler {
         let (is_news, has_heard_uncarried) = match (subject, print.zip(heard)) {
             (_, None) => (true, false),
             (Subject::Incident(_), Some((print, heard))) => {
-                (print & GRAVITY > heard & GRAVITY || print & !GRAVITY & !heard != 0, heard & UNCARRIED != 0)
+                let is_graver = print & GRAVITY > heard & GRAVITY || print & !GRAVITY & !heard != 0;
+                (is_graver || is_outdated, heard & UNCARRIED != 0)
             }
             (_, Some((print, heard))) => ((print ^ heard) & !UNCARRIED != 0, print != heard),
         };

@@ -23,6 +23,9 @@ pub struct Attack {
     pub is_alert: bool,
     /// Its alert has a [sighting](Rule::sighting), so the account of its target is of other traffic.
     pub is_sighting: bool,
+    /// Its alert was a [forerunner](Rule::is_forerunner) of a rule, whose attack has all of its flood.
+    #[serde(default)]
+    pub gave_way: bool,
     pub target: IpNet,
     /// Empty outside customer space.
     pub customer: String,
@@ -91,6 +94,7 @@ impl Attack {
             rule: rule.id().clone(),
             is_alert: rule.is_alert(),
             is_sighting: rule.sighting.is_some(),
+            gave_way: false,
             target: rule.target(),
             customer: rule.customer.clone(),
             incident: rule.incident.clone(),

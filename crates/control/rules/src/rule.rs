@@ -152,6 +152,12 @@ impl Rule {
         matches!(self.origin, Origin::Alert(_))
     }
 
+    /// Whether it is an alert for a built-in limit, and so new that its flood may only be on its way over a chosen one.
+    pub fn is_forerunner(&self, now: Time) -> bool {
+        self.origin == Origin::Alert(Unblocked::BuiltInLimit)
+            && now.ms_since(self.acknowledged_at).abs() < 1000
+    }
+
     /// For an alert, the target of the wider rule that it was last said to be dropped by.
     pub fn dropped_by(&self) -> Option<IpNet> {
         self.timeline.iter().rev().find_map(|step| match step.change {

@@ -180,6 +180,7 @@ fn head(old: old::Head, story: &serde_json::Value, curves: &Table<'_>) -> Head {
         began_at: old.began_at,
         ended_at: old.ended_at,
         postponed_ms: 0_i64,
+        gave_way: false,
         counts_from: if old.id.contains('.') { old.began_at.epoch() } else { Epoch::MIN },
         updated_at: old.updated_at,
         totals: fields! {

@@ -503,3 +503,14 @@ fn what_a_filter_dropped_ahead_of_its_rules_proof_and_was_exported_counts_once()
     controller.play(START + 20..START + 40, |_| Traffic::default());
     assert_eq!(controller.get(1).head.totals.volume(), packets(100_000));
 }
+
+#[test]
+fn a_flood_that_crosses_a_built_in_limit_just_before_its_own_is_one_attack_with_all_of_its_seconds() {
+    let mut controller = Controller { is_current: false, ..Controller::new() };
+    controller.alert(target(), START + 10);
+    controller.block("r1", START + 10, ClassSet::ALL);
+    controller.is_current = true;
+    controller.play(START..START + 40, |age| seen(Class::Ntp, if age < 20 { 5000 } else { 0 }));
+    let attacks = controller.search(Search::default()).into_iter().map(|it| it.head).filter(Head::is_attack);
+    assert_eq!(Vec::from_iter(attacks.map(|it| it.totals.volume().packets)), [100_000]);
+}

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ALERTS;
 use super::incidents::Incidents;
-use crate::{Attack, Change, EndedBy, Ending, EventKind, Ledger, Rule, policy};
+use crate::{Attack, Change, EndedBy, EventKind, Ledger, Rule, policy};
 
 /// So many ended attacks are kept for a controller that was away.
 const ENDED: usize = 10_000;
@@ -163,6 +163,11 @@ impl Attacks {
         let taken_until = |kind| {
             let (other, detected_in) = (self.newest((new.target(), kind))?, new.detected_at.epoch());
             let shared_from = match (kind, slot_of(new).1) {
+                (Kind::Alert, Kind::Rule)
+                    if other.gave_way && other.ended_at == Some(new.acknowledged_at) =>
+                {
+                    other.counts_from
+                }
                 (Kind::Alert, Kind::Rule) => detected_in.max(new.acknowledged_at.plus_ms(-AHEAD_MS).epoch()),
                 (Kind::Rule, Kind::Alert) if other.ended_at.is_none() => detected_in - 1,
                 _ => Epoch::MAX,
@@ -300,7 +305,10 @@ impl Ledger {
             Attack::begun_by(rule, self.attacks.first_free_second(rule))
         });
         match rule {
-            Rule { ending: Some(_), .. } => attack.end(at),
+            Rule { ending: Some(ending), .. } => {
+                attack.gave_way = matches!(ending.by, EndedBy::Replaced(_)) && rule.is_forerunner(at);
+                attack.end(at)
+            }
             Rule { sighting: Some(_), .. } => {}
             alert if alert.is_alert() => attack.answer_with(self.rule_over(alert).map(|rule| &**rule), at),
             rule => attack.answer_with(Some(rule).filter(|rule| !rule.is_lifted()), at),
@@ -310,8 +318,11 @@ impl Ledger {
         lapsed.inspect(|it| attack.incident.clone_from(&it.incident));
         let incident = attack.incident.clone();
         self.attacks.put(attack);
-        if let Some((id, Ending { by: EndedBy::Operator { .. }, .. })) = incident.zip(rule.ending.as_ref()) {
-            self.attacks.incidents.handle_withdrawal(&id, at);
+        match incident.zip(rule.ending.as_ref().map(|it| &it.by)) {
+            Some((id, EndedBy::Operator { .. })) => self.attacks.incidents.handle_withdrawal(&id, at),
+            Some((_, EndedBy::Replaced(_))) => {}
+            Some((id, _)) if rule.is_alert() => self.attacks.incidents.handle_unanswered(&id),
+            _ => {}
         }
         if rule.is_alert() {
             return;

@@ -41,6 +41,9 @@ pub struct Incident {
     pub began_at: Time,
     /// How many attacks it has had.
     pub attacks: u64,
+    /// How many of its alerts have ended with no rule in their place.
+    #[serde(default)]
+    unanswered: u64,
     /// Its page is not resolved yet.
     pub is_paged: bool,
     /// While none of its attacks goes on: when the last ended, and when it is next looked at.
@@ -129,6 +132,7 @@ impl Incidents {
             first_target,
             began_at,
             attacks: 0,
+            unanswered: 0,
             is_paged: false,
             lull: None,
             rules: 0,
@@ -196,6 +200,10 @@ impl Incidents {
         self.due.extend(lull.map(|(_, due_at)| (due_at, id.clone())));
     }
 
+    pub(super) fn handle_unanswered(&mut self, id: &RuleId) {
+        self.by_id.entry(id.clone()).and_modify(|it| it.unanswered += 1);
+    }
+
     pub(super) fn handle_withdrawal(&mut self, id: &RuleId, at: Time) {
         if let Some((since, due_at)) = self.by_id.get(id).and_then(|incident| incident.lull) {
             self.set_lull(id, Some((since, due_at.min(at.plus_ms(HANDLED_MS)))));
@@ -246,6 +254,13 @@ impl Ledger {
         self.incident(id)
             .and_then(|it| self.attacks.incidents.open.get(&it.customer))
             .is_some_and(|open| **open == *id)
+    }
+
+    /// Whether rules have replaced all of its alerts, and none of them is a blackhole.
+    pub fn is_all_filtered(&self, incident: &str) -> bool {
+        let holders = self.attacks.incidents.holders.get(incident).map_or(0, BTreeSet::len);
+        self.incident(incident).is_some_and(|it| it.unanswered == 0 && it.rules == holders as u64)
+            && self.gravity_of(incident).is_some_and(|it| it < Gravity::Critical)
     }
 
     /// That of its gravest attack that goes on.

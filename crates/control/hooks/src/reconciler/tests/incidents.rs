@@ -28,7 +28,11 @@ impl Rig {
     }
 
     fn alert(&mut self, target: &str) {
-        let (customer, evidence, why) = ("acme".into(), self.evidence(target), Unblocked::Budget);
+        self.alert_for(target, Unblocked::Budget);
+    }
+
+    fn alert_for(&mut self, target: &str, why: Unblocked) {
+        let (customer, evidence) = ("acme".into(), self.evidence(target));
         let list = vec![Decision::Alert { customer, evidence, why }];
         self.apply(Command::Decide(Decisions { judged: self.ledger.version(), list, settles: false }));
     }
@@ -279,5 +283,32 @@ fn a_flood_that_is_not_blocked_is_told_even_after_a_blackhole() {
         assert!(told.is_alert());
         rig.fail_over();
         rig.expect(&[]);
+    }
+}
+
+#[test]
+fn an_alert_that_a_rule_replaces_neither_stays_on_the_page_nor_stands_for_a_later_one() {
+    for (seconds, expected) in [(0, &[false, true][..]), (2, &[true, false, true])] {
+        for mut rig in pager_and_chat() {
+            let mut told = Vec::new();
+            let mut listen = |rig: &mut Rig| {
+                for call in (0..3).flat_map(|_| rig.step(true)) {
+                    let Call::Switch(Switch { rule: Some(rule), .. }) = call else { panic!("{call:?}") };
+                    told.push(rule.is_alert());
+                }
+            };
+            let raised_at = rig.now;
+            rig.alert_for(HOST, Unblocked::BuiltInLimit);
+            assert!(rig.reconciler.poll_calls(&rig.ledger, raised_at).is_empty());
+            if seconds > 0 {
+                rig.pass(seconds);
+                listen(&mut rig);
+            }
+            rig.flood(HOST, &[]);
+            listen(&mut rig);
+            rig.alert("198.18.1.1/32");
+            listen(&mut rig);
+            assert_eq!(told, expected);
+        }
     }
 }
