@@ -128,6 +128,9 @@ pub struct Floods {
     /// One is a part of a large flood on its customer's total, which its own traffic may not show.
     #[serde(default)]
     pub is_of_large_total: bool,
+    /// What proved them, if the rule matched nothing for a flood until now.
+    #[serde(default)]
+    pub proof: Option<Box<Crossing>>,
 }
 
 /// An operator's orders for one target.

@@ -459,6 +459,7 @@ fn sort<'a>(
                 let (_, matching, floods) =
                     widened.entry(rule.target()).or_insert((rule, Matching::NONE, Floods::default()));
                 *matching = matching.join(&flood.matching);
+                floods.proof = rule.filter.classes.is_empty().then(|| flood.evidence.clone().into());
                 flood.join(floods, context.ledger);
             }
         }

@@ -199,8 +199,14 @@ impl Attacks {
         {
             let mut next = None;
             self.edit(slot, |attack| next = Some(attack.hand_over()));
+            // A standing rule whose record is only renewed still belongs to its incident's page.
+            let is_renewed = |it: &Attack| {
+                it.incident.is_none() && self.newest(slot).is_some_and(|was| was.customer == it.customer)
+            };
+            if !next.as_ref().is_some_and(is_renewed) {
+                self.incidents.moved.push(slot.0);
+            }
             next.into_iter().for_each(|next| self.put(next));
-            self.incidents.moved.push(slot.0);
         }
         self.incidents.handle_time(now);
     }
@@ -312,6 +318,9 @@ impl Ledger {
             Rule { sighting: Some(_), .. } => {}
             alert if alert.is_alert() => attack.answer_with(self.rule_over(alert).map(|rule| &**rule), at),
             rule => attack.answer_with(Some(rule).filter(|rule| !rule.is_lifted()), at),
+        }
+        if attack.incident.is_none() && !rule.filter.classes.is_empty() {
+            attack.incident.clone_from(&rule.incident);
         }
         let is_only_ordered = !rule.orders.is_empty() && rule.filter.classes.is_empty();
         attack.only_ordered_since = is_only_ordered.then(|| attack.only_ordered_since.unwrap_or(at));

@@ -179,9 +179,15 @@ impl Ledger {
             _ if added.is_empty() && !floods.is_cover => Change::Restored,
             _ => Change::Widened { added },
         };
+        // A flood that returns to a kept rule after its incident is another attack, and is told by its own proof.
+        let incident = self.rule(target).and_then(|rule| self.attacks.of(rule)?.incident.as_ref());
+        let is_another = !incident.is_some_and(|id| self.is_incident_open(id));
         self.change(target, at, change, |rule| {
             rule.filter = filter;
             add_crossed(&mut rule.crossed, &floods.crossed);
+            if let Some(proof) = floods.proof.as_deref().filter(|_| is_another && rule.incident.is_some()) {
+                (rule.evidence, rule.description) = (Some(proof.clone()), None);
+            }
             if floods.is_cover {
                 rule.origin = Origin::Cover;
             }

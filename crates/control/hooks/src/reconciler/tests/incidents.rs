@@ -244,6 +244,33 @@ fn a_flood_that_returns_to_a_rule_which_an_operator_has_kept_past_its_incident_p
 }
 
 #[test]
+fn a_kept_rules_new_record_pages_nobody_and_its_next_flood_pages_by_its_own_proof() {
+    for mut rig in pager_and_chat() {
+        let (target, id) = (HOST.parse().unwrap(), floodwall_model::RuleId::from(HOST));
+        let plans = Plans::new(rig.plan.clone().into());
+        rig.flood(HOST, &[]);
+        rig.expect(&[("trigger", FIRST)]);
+        rig.apply(Command::Block(Block::new(target, Class::Ntp.into(), None, "operator")));
+        rig.apply(Command::Narrow(vec![(target, id.clone(), rig.ledger.version())]));
+        rig.pass(250);
+        rig.apply(Command::Renew(vec![(target, id.clone())]));
+        rig.ledger.follow_plans(&plans, false, rig.now);
+        rig.expect(&[]);
+        rig.pass(100);
+        rig.expect(&[("resolve", FIRST)]);
+
+        let proof = rig.evidence(HOST);
+        let floods = Floods { proof: Some(proof.clone().into()), ..Floods::default() };
+        let list = vec![Decision::Widen { target, id, matching: ClassSet::ALL.into(), floods }];
+        rig.apply(Command::Decide(Decisions { judged: rig.ledger.version(), list, settles: false }));
+        rig.ledger.follow_plans(&plans, false, rig.now);
+        let [Call::Switch(Switch { rule: Some(told), .. })] = &rig.step(true)[..] else { panic!("no page") };
+        assert!(rig.ledger.is_incident_open(told.incident.as_ref().unwrap()));
+        assert_eq!(told.evidence, Some(proof));
+    }
+}
+
+#[test]
 fn a_blackhole_is_told_even_after_a_flood_that_was_not_blocked() {
     for mut rig in pager_and_chat() {
         rig.apply(Command::Abilities(Abilities::ALL));
