@@ -514,3 +514,15 @@ fn a_flood_that_crosses_a_built_in_limit_just_before_its_own_is_one_attack_with_
     let attacks = controller.search(Search::default()).into_iter().map(|it| it.head).filter(Head::is_attack);
     assert_eq!(Vec::from_iter(attacks.map(|it| it.totals.volume().packets)), [100_000]);
 }
+
+#[test]
+fn a_flood_that_is_exported_late_is_its_alerts_and_not_that_of_a_rule_which_let_it_through() {
+    let mut controller = Controller::new();
+    let block = floodwall_rules::Block::new(target(), Class::Syn.into(), None, "ana");
+    controller.apply(&Command::Block(block), Time::start_of(START));
+    controller.alert(target(), START + 20);
+    controller
+        .play(START..START + 40, |age| seen(Class::Ntp, if (10..18).contains(&age) { 5000 } else { 0 }));
+    let volumes = Vec::from_iter(totals(&controller).into_iter().map(|(.., volume)| volume));
+    assert_eq!(volumes, [40_000, 0]);
+}

@@ -169,7 +169,10 @@ impl Attacks {
                     other.counts_from
                 }
                 (Kind::Alert, Kind::Rule) => detected_in.max(new.acknowledged_at.plus_ms(-AHEAD_MS).epoch()),
-                (Kind::Rule, Kind::Alert) if other.ended_at.is_none() => detected_in - 1,
+                (Kind::Rule, Kind::Alert) if other.ended_at.is_none() => {
+                    // Behind late export, its flood can be as old as the matches that let it through.
+                    other.answer().map_or(Epoch::MAX, |it| it.from.epoch() + 1).min(detected_in - 1)
+                }
                 _ => Epoch::MAX,
             };
             // An end that a wrong clock dated must not take the next attack's seconds.
