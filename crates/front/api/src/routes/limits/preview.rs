@@ -216,6 +216,31 @@ impl Trial {
         self.all_limits(row, |new, old| new.tighter(old) == old)
     }
 
+    /// The same for one level. A looser limit on a host leaves more for its subnet, and so is stricter there.
+    fn is_no_stricter_at(&self, row: &Row, level: Level) -> bool {
+        if level == Level::Host {
+            self.is_no_stricter(row)
+        } else {
+            self.all_limits(row, |new, old| new == old)
+        }
+    }
+
+    /// Records hold all that counts now, so they prove nothing where the proposal trusts more sources.
+    fn doubt_newly_trusted(&self, mut findings: Vec<Finding>) -> Vec<Finding> {
+        let (new, old) = (&self.plan.policy, &self.in_force.policy);
+        let added = |new: &[IpNet], old: &[IpNet]| {
+            &BTreeSet::from_iter(new.iter().copied()) - &old.iter().copied().collect()
+        };
+        let trusted = added(&new.trusted, &old.trusted);
+        let families = BTreeSet::from_iter(trusted.iter().map(|it| it.addr().is_ipv4()));
+        for Finding { target, doubt, .. } in &mut findings {
+            if families.contains(&target.addr().is_ipv4()) {
+                doubt.get_or_insert_with(|| MAY_BE_EXEMPT.into());
+            }
+        }
+        findings
+    }
+
     /// Whether a proposed row counts what it does now, and each of its own limits compares so with the one in force.
     fn all_limits(&self, row: &Row, compare: fn(Limit, Limit) -> bool) -> bool {
         let (new, old) = (&self.plan.policy, &self.in_force.policy);
@@ -276,8 +301,8 @@ pub(in crate::routes) async fn preview(
             slices: saved.len(),
             slice_seconds: period.slice_seconds,
             warnings,
-            past: Findings::new(replay.into_findings(), most),
-            now: Findings::new(now, most),
+            past: Findings::new(trial.doubt_newly_trusted(replay.into_findings()), most),
+            now: Findings::new(trial.doubt_newly_trusted(now), most),
         })
     };
     lane.run(work).await.map(Json)

@@ -283,7 +283,7 @@ impl Replay {
         }
         let doubt = doubt.or(trial.with_exempt.contains(&id).then_some(MAY_BE_EXEMPT));
         let doubt = doubt.or(new.rests_on_doubt(self.total).then_some(MAY_BE_NEIGHBOURS));
-        if doubt.is_none() || !(trial.is_no_stricter(row) && self.was_watched(slice)) {
+        if doubt.is_none() || !(trial.is_no_stricter_at(row, new.level) && self.was_watched(slice)) {
             self.add(id, new, doubt);
         }
     }
@@ -408,6 +408,26 @@ mod tests {
             let mut replay = replay("100k,9M,", in_force, &policy);
             replay.handle_peaks(0, &(0..60), [packets(500_000); 3]);
             assert_eq!(blocks(replay), expected);
+        }
+    }
+
+    #[test]
+    fn beside_a_trusted_source_a_raised_host_limit_leaves_its_subnet_open() {
+        let policy = Policy { trusted: vec!["192.0.2.9/32".parse().unwrap()].into(), ..Policy::default() };
+        let mut replay = replay("1M,1200k,", "200k,1200k,", &policy);
+        replay.handle_peaks(0, &(0..60), [500_000, 2_000_000, 2_000_000].map(packets));
+        assert_eq!(blocks(replay), [(Level::Subnet, false)]);
+    }
+
+    #[test]
+    fn a_recorded_flood_is_no_sure_block_once_another_source_is_trusted() {
+        for (source, is_sure) in [("192.0.2.9/32", false), ("2001:db8::/32", true)] {
+            let mut replay = replay("100k,9M,", "100k,9M,", &Policy::default());
+            let (mut plan, in_force) = (replay.trial.plan.clone(), replay.trial.in_force.clone());
+            plan.policy.trusted = vec![source.parse().unwrap()].into();
+            flood(&mut replay, 200_000, None);
+            let found = Trial::new(plan, in_force).doubt_newly_trusted(replay.into_findings());
+            assert_eq!(found[0].doubt.is_none(), is_sure);
         }
     }
 

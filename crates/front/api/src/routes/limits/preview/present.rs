@@ -61,7 +61,10 @@ fn weigh(finding: &mut Finding, may_be_neighbours: bool, trial: &Trial, attacks:
     }
     finding.doubt = Some(if may_be_exempt { MAY_BE_EXEMPT } else { MAY_BE_NEIGHBOURS }.into());
     let is_unread = within(attacks, finding.target).any(|(_, second)| !second.is_read());
-    is_unread || !customers.row_around(finding.target).is_some_and(|row| trial.is_no_stricter(row))
+    is_unread
+        || !customers
+            .row_around(finding.target)
+            .is_some_and(|row| trial.is_no_stricter_at(row, finding.level))
 }
 
 /// One second's traffic under a proposed plan.
