@@ -1,6 +1,6 @@
 //! How much of a target's traffic some matches would hit, estimated from samples of its export.
 
-use floodwall_model::{Selector, Volume};
+use floodwall_model::{Headers, Selector, Volume};
 use floodwall_wire::query::{ShapeRate, Shapes};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -37,6 +37,10 @@ impl Hits {
                 |it: &&ShapeRate| selectors.iter().any(|selector| it.shape.headers().seem_hit_by(selector));
             [rates.iter().filter(is_hit).map(|it| it.volume).sum(), rates.iter().map(|it| it.volume).sum()]
         };
+        let lacks_fields = now
+            .iter()
+            .chain(usual.iter().flatten())
+            .any(|it| selectors.iter().any(|selector| is_open(it.shape.headers(), selector)));
         let errors = [error(now), usual.as_deref().map_or([0.0; 2], error)];
         let (now, usual) = (measure(now), usual.as_deref().map(measure));
         let share = |[hit, all]: [Volume; 2]| hit.packets as f64 / all.packets.max(1) as f64;
@@ -45,14 +49,34 @@ impl Hits {
             Some(error / it.map(|[_, all]| all.packets).filter(|all| *all > 0)? as f64)
         });
         Self {
-            margin: margins.chain(flood.map(|[_, margin]| margin)).reduce(f64::max).map(|it| it.min(1.0)),
+            margin: margins
+                .chain(flood.map(|[_, margin]| margin))
+                .reduce(f64::max)
+                .map(|it| if lacks_fields { 1.0 } else { it.min(1.0) }),
             traffic: Some(now[1]),
             now: (now[1].packets > 0).then(|| share(now)),
             flood: flood.map(|[share, _]| share),
             usual: usual.map(share),
-            doubt: usual.is_none().then(|| "its traffic from before is not known".into()),
+            doubt: (lacks_fields.then_some(
+                "some routers do not export all the fields of these matches, so they may hit more",
+            ))
+            .or(usual.is_none().then_some("its traffic from before is not known"))
+            .map(String::from),
         }
     }
+}
+
+/// Whether a selector misses some packets only by fields that their record lacks. A fragment has none of them.
+fn is_open(it: Headers, selector: &Selector) -> bool {
+    let known = Selector {
+        src: it.src.and(selector.src),
+        src_port: it.src_port.and(selector.src_port),
+        dst_port: it.dst_port.and(selector.dst_port),
+        length: it.length.and(selector.length),
+        tcp_flags: it.tcp_flags.and(selector.tcp_flags),
+        ..*selector
+    };
+    !it.is_fragment() && !it.seem_hit_by(selector) && it.seem_hit_by(&known)
 }
 
 /// Twice the most by which sampling typically moves a part of some traffic, in each of the `UNITS`.
@@ -71,7 +95,7 @@ fn share_of_rise(now: [Volume; 2], usual: [Volume; 2], errors: [[f64; 2]; 2]) ->
 
 #[cfg(test)]
 mod tests {
-    use floodwall_model::{Headers, Protocol};
+    use floodwall_model::Protocol;
 
     use super::*;
 
@@ -92,6 +116,16 @@ mod tests {
             (100.0 * Hits::of(&["udp".parse().unwrap()], &shapes).margin.unwrap()).round()
         };
         assert_eq!([margin(None), margin(Some(&[(100, 25); 100]))], [10.0, 22.0]);
+    }
+
+    #[test]
+    fn a_match_on_a_field_that_is_not_exported_is_in_doubt() {
+        let shapes = Shapes { now: udp(&[(100, 50); 100]), usual: Some(udp(&[(100, 50); 100])) };
+        let is_doubted = |text: &str| Hits::of(&[text.parse().unwrap()], &shapes).doubt.is_some();
+        assert_eq!(
+            ["udp src-port 53", "udp src-port 53 length 900", "udp"].map(is_doubted),
+            [true, false, false]
+        );
     }
 
     #[test]

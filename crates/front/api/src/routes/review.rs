@@ -6,6 +6,7 @@ use axum::{Extension, Json};
 use floodwall_config::words;
 use floodwall_model::{ClassSet, Mitigation, Privilege, Selector, Time};
 use floodwall_rules::{Block, Context, Measure, Refusal};
+use floodwall_wire::query::Shapes;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -87,6 +88,7 @@ async fn hits(
     selectors: &[Selector],
 ) -> Result<Hits, Error> {
     let hits = match api.traffic.shapes(*target).await {
+        Ok(shapes) if has_other_flood(api, *target) => Hits::of(selectors, &Shapes { usual: None, ..shapes }),
         Ok(shapes) => Hits::of(selectors, &shapes),
         Err(error) => return Ok(Hits { doubt: Some(error.to_string()), ..Hits::default() }),
     };
@@ -99,6 +101,21 @@ async fn hits(
         selectors.iter().any(is_too_fine).then_some("samples keep only the first 48 bits of an IPv6 source")
     };
     Ok(Hits { doubt: hits.doubt.or(doubt.map(String::from)), ..hits })
+}
+
+/// Whether a target inside or around this one has a flood. Replicas remember what came before only for the flooded target itself.
+fn has_other_flood(api: &Api, target: IpNet) -> bool {
+    api.controller.peek(|ledger| {
+        let flooded = || {
+            ledger
+                .rules()
+                .chain(ledger.alerts())
+                .filter(|it| !it.filter.classes.is_empty())
+                .map(|it| it.target())
+        };
+        flooded().any(|it| it != target && target.contains(&it))
+            || (flooded().any(|it| it.contains(&target)) && flooded().all(|it| it != target))
+    })
 }
 
 async fn outcome(api: &Api, block: &Block, replaces: bool) -> Result<Review, Error> {

@@ -130,7 +130,7 @@ impl Detector {
             else {
                 continue;
             };
-            let view = described.summary.view(present, |it| !self.is_copy(it));
+            let view = described.summary.view(present, |it| self.can_be_hit(it));
             if self.has_whole_present()
                 && !self.is_flood(target, view.arriving(PRESENT).map(|(_, rate)| rate))
                 && let Some(past) = self.calm_past(target, &view, present)
@@ -177,11 +177,15 @@ impl Detector {
         }))
     }
 
+    fn can_be_hit(&self, specimen: &Specimen) -> bool {
+        !self.is_copy(specimen) && self.plan.policy.never_block.touching(specimen.host.into()).is_empty()
+    }
+
     pub(super) fn is_copy(&self, specimen: &Specimen) -> bool {
         self.tree.copies.is_second(Feed::new(specimen.source, specimen.collector))
     }
 
-    /// What all traffic to a prefix looks like, less that to the rows inside it. It is `None` until the collectors have
+    /// What all traffic to a prefix looks like, less that to the rows and never-block ranges inside it. It is `None` until the collectors have
     /// answered, which takes a tick or two. Each question has them answer anew, unless they have just done so.
     pub fn shapes(&mut self, target: IpNet) -> Option<Shapes> {
         let (now, described) = (self.now, self.described.entry(target).or_default());
@@ -193,7 +197,7 @@ impl Detector {
             return None;
         }
         let present = self.slice(*described_at);
-        let view = summary.view(present, |it| !self.is_copy(it));
+        let view = summary.view(present, |it| self.can_be_hit(it));
         let usual = match fitting {
             Some(fitting) => fitting.usual().map(<[_]>::to_vec),
             None if calm.is_some() && self.is_flood(target, view.arriving(PRESENT).map(|it| it.1)) => {
