@@ -258,6 +258,11 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 [The account](../account.md) and [attacks' heads](../attack-heads.md) have the design.
 
 - [A rule's record took a trusted transfer for the start of its flood](a-record-began-with-trusted-traffic.md)
+- [A blocked flood was paged and reported as not blocked](blocked-flood-paged-as-not-blocked.md)
+- [A kept rule's renewed record took it out of incidents](renewed-record-left-its-incident.md)
+- [A flood that passed was reported as blocked](passed-flood-reported-as-blocked.md)
+- [A preview was wrong beside trusted sources](preview-beside-trusted-sources.md)
+- [A review's shares were outside their margin](review-outside-its-margin.md)
 - [An operator's rule had a peak from before it](peak-from-before-an-order.md)
 - [A volume counted the drops from before its rule's proof twice](drops-ahead-of-a-proof-counted-twice.md)
 - [A record gave the reason for which its rule ended later](record-gave-its-rules-later-reason.md)

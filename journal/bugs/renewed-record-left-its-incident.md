@@ -6,6 +6,6 @@
 
 **Cause.** A renewal is carried out as a change of hands, which cleared the rule's incident. A rule also kept its first proof for life.
 
-**Fix.** A renewal leaves the rule's incident alone, and the next flood opens another. That flood's proof and description replace the first one's. Its record has no time to block, since the rule's `installed_at` is still that of its first filter.
+**Fix.** A renewal leaves the rule's incident alone, and the next flood opens another. That flood's proof and description replace the first one's. Three parts are still open. Its page has the severity `info`, and names no sources. Its record has no time to block, since the rule's `installed_at` is still that of its first filter.
 
-**Test.** `a_kept_rules_new_record_pages_nobody` in `crates/control/hooks`.
+**Test.** `a_kept_rules_new_record_pages_nobody` in `crates/control/hooks`. `regressions/edges/flood_on_a_kept_rule_pages_nobody.py` is expected to fail.
