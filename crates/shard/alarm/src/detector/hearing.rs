@@ -119,7 +119,7 @@ impl Detector {
         *hearing.cost.insert(tests + hearing.work)
     }
 
-    /// On a ration, the copy and the other thread would take their time from the same ration, and more floods were late.
+    /// In haste, the copy and the other thread would only take their time from the same ration.
     fn needs_dossier(&self, Hearing { target, track, .. }: &Hearing) -> bool {
         !is_host(*target) && !self.is_in_haste() && self.is_bulky(&[*target], track.cost)
     }
