@@ -40,4 +40,5 @@ It costs about 60 more clues a second for each busy stream, and up to 28 MiB in 
 ## What remains
 
 - Exports that share under an eighth of their records add up, and so do those of one address that have flow times and share under about two fifths.
-- Copies from two addresses that share no series, and repeat their own records as often as each other's, have what two routers in one reflection flood have. They add up.
+- Copies from two addresses that share no series, and repeat their own records as often as each other's, have what two routers in one reflection flood have. They may add up, though one such pair with 300 senders was not blocked.
+- Of seeds 4000 to 4149, seed 4135 is blocked falsely at 951 ms, just after both copies' first turns. It was before single records linked copies too, and it has not been traced. The same seeds with moves and restarts were all right.

@@ -121,3 +121,9 @@ async fn a_loss_does_not_hide_that_slow_copies_have_begun_to_differ() {
         assert!(is_right(seed, losing_later(seed), CALM).await);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a copy caused a block"]
+async fn known_issue_the_first_turns_of_two_copies_block_nothing() {
+    assert!(is_right(4135, any_pair(4135), CALM).await, "a copy caused a block");
+}

@@ -161,3 +161,22 @@ async fn copies_from_two_addresses_that_never_share_sixteen_records_in_a_row_cou
         assert_eq!(rig.windows(10..20).await, [(true, 10)], "{exports:#?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_lose_much_and_repeat_their_records_block_nothing() {
+    let senders = crate::export::Senders::Among(300);
+    let first = Export { senders, arriving: 0..76, in_a_datagram: 1, ..Export::new(Sflow, 0..END) };
+    let second = Export { luck: 1, in_a_datagram: 1, ..first.elsewhere() };
+    let mut rig = Rig::start(&[first, second], 85).await;
+    rig.run_until(END).await;
+    assert_eq!(rig.crossed_at, None, "a copy caused a block");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "shared records count twice"]
+async fn known_issue_copies_that_share_a_third_of_their_records_count_those_once() {
+    let first = Export { omits: Some((0, 0..2)), ..Export::new(Ipfix, 0..END) };
+    let mut rig = Rig::start(&[first.clone(), Export { omits: Some((0, 3..4)), ..first.second() }], 75).await;
+    rig.run_until(END).await;
+    assert_eq!(wrong_windows(&mut rig).await, [], "shared records count twice");
+}
