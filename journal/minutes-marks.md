@@ -73,8 +73,8 @@ replicas away, and they paused for 500 ms between calls. An unknown caller now w
 
 | one situation | the other | what is done | test |
 | --- | --- | --- | --- |
-| The controllers' clocks step ahead because they were behind. Minutes must go on being saved. | They step ahead by mistake, and will be put back after any length of time. The minutes that they pass should wait. | Every clock reads the same until the second step, and a saved minute never changes. So they are saved once the step has stood for 7 s, and marked superseded if their time comes again. | `a_minute_that_was_saved_before_its_time_is_superseded_by_its_own_traffic_however_little` |
-| The same, and the minute that the step ends is due within 15 s. | The clocks are put back 20 s later, and the rest of that minute's traffic comes. | It waits by the step's size, and [7 s at most](bugs/short-clock-step-emptied-minutes.md). It is then saved in time, and later marked superseded. | `a_minute_that_clocks_leave_early`, `the_minutes_on_both_sides_of_a_step_ahead` |
+| The controllers' clocks step ahead because they were behind. Minutes must go on being saved. | They step ahead by mistake, and will be put back after any length of time. The minutes that they pass should wait. | Every clock reads the same until the second step, and a saved minute never changes. So they are saved once the step has stood for 60 s, and marked superseded if their time comes again. | `a_minute_that_was_saved_before_its_time_is_superseded_by_its_own_traffic_however_little` |
+| The same, and the minute that the step ends is due within 15 s. | The clocks are put back 20 s later, and the rest of that minute's traffic comes. | It waits by the step's size, and 60 s at most. 0.6.0 kept the 15 s and [lost the counts](bugs/short-clock-step-emptied-minutes.md). | `a_minute_that_clocks_leave_early`, `a_step_ahead_that_stands_delays_a_minute_by_no_more_than_its_size_or_a_minute` |
 | B and C crash as a minute ends, and B returns. | A is cut off, B and C save the minute and crash, and B returns on an older copy of its disk. | A and B [see the same](minutes.md#a-restart-beside-a-dead-replica). The minute waits on both their disks for C. | `a_minute_that_waits_for_a_dead_replica_is_on_two_disks_and_is_saved_whole_when_that_returns` |
 | All three replicas are down for ten minutes, and A and B return. A series should show a gap. | A is down, B and C save ten minutes and crash, and B returns on a copy from before them. A series must have those minutes. | A and B have the same disks in both. A series over that time is a 503 until C returns. Each saved minute is still served. | `two_replicas_that_were_both_away_do_not_deny_a_minute_of_that_time` |
 | In a minute of 0.3.0 or 0.4.0, two shards' pieces of a row peaked in the same second. | They peaked in different seconds. | Only each piece's peak was stored, so the bytes are the same. They are added, since a peak that is too low would advise a limit that blocks usual traffic. | `pieces_with_no_seconds_are_taken_to_have_peaked_together` |

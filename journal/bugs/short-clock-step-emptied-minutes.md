@@ -6,8 +6,8 @@
 
 **Cause.** 0.6.0 dropped the wait for a step to stand, so as to save every minute within 15 s.
 
-**Fix.** Such a minute waits for up to seven seconds, which is what the promised 15 s leave. A step that stands and one that is taken back later [read the same](../minutes-marks.md) until the minute is due. It is then saved, and the rest of its traffic marks it superseded.
+**Fix.** The wait is back. A step that stands and one that will be taken back [read the same](../minutes-marks.md) until the second step, so the 15 s and the counts cannot both be kept. A fault may cost time and not data, so such a minute is late by up to 60 s.
 
-**What failed.** A wait of 60 s kept more counts, but broke the promise after every step that stood.
+**Test.** `a_minute_that_clocks_leave_early` and `clocks_that_run_ahead_for_seconds` in `crates/shard/aggregator`.
 
-**Test.** `a_minute_that_clocks_leave_for_under_seven_seconds` and `the_minutes_on_both_sides_of_a_step_ahead` in `crates/shard/aggregator`.
+**Tried and undone.** A wait of 7 s keeps the 15 s that are promised. But a step that is taken back after 7 to 60 s then loses counts for good, which is worse than a late minute.

@@ -28,8 +28,8 @@ const RESENT_WITHIN: Duration = Duration::from_secs(305);
 const KEEP_AFTER_CHANGE: Duration = Duration::from_secs(60);
 /// The longest that a window stays, even if it is still open. Cisco's default active timeout is 30 minutes.
 const KEEP_AT_MOST: Duration = Duration::from_secs(35 * 60);
-/// A step ahead is believed once it has stood for this long. Agreeing on a partial minute can take the rest of the 15 s that are promised.
-const STEP_STANDS_AFTER: Duration = Duration::from_secs(7);
+/// A step ahead is believed once it has stood for this long.
+const STEP_STANDS_AFTER: Duration = Duration::from_secs(60);
 /// How far ahead of this replica's time a sketch may be.
 pub(crate) const AHEAD_SECONDS: Epoch = 10;
 /// A window's sketches are added up once no more have come for this long. While it is open, they must also take more

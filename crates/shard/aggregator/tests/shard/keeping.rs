@@ -351,52 +351,63 @@ async fn a_pledge_never_lets_a_minute_be_saved_twice() {
     }
 }
 
+/// All clocks run five minutes ahead for so many seconds, from 10 s before a minute's end. Is a later minute saved by then?
+async fn is_a_later_minute_saved_by_clocks_that_run_ahead_for(seconds: f64) -> bool {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(50).await;
+    step_clocks(&shard, 300_000);
+    shard.run(seconds).await;
+    step_clocks(&shard, -300_000);
+    shard.run(30.0).await;
+    is_saved(&mut shard, "a", start + 300).await
+}
+
 #[tokio::test(start_paused = true)]
-async fn a_minute_that_clocks_leave_early_and_come_back_to_has_the_rest_of_its_traffic_or_says_that_it_lacks_some()
- {
-    for (at, step_ms) in [(20, 50_000), (20, 75_000), (20, 300_000), (35, 300_000)] {
-        for ahead_for in [1.0, 6.0, 15.0] {
-            let mut shard = Shard::start().await;
-            let start = shard.run_into_next_minute(at).await;
-            step_clocks(&shard, step_ms);
-            shard.run(ahead_for).await;
-            step_clocks(&shard, -step_ms);
-            shard.run(60.0).await;
-            let minute = saved(&mut shard, start).await;
-            let seconds = packets(&minute) / BACKGROUND;
-            // Each step is followed within five seconds.
-            let is_right = (40..=60).contains(&seconds) || (seconds < 40 && minute.superseded);
-            assert!(is_right, "{seconds} seconds with {step_ms} ms at {at} s for {ahead_for} s");
-        }
+async fn clocks_that_run_ahead_for_seconds_past_a_minutes_end_do_not_save_it() {
+    assert!(!is_a_later_minute_saved_by_clocks_that_run_ahead_for(45.0).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_minute_that_clocks_leave_early_and_come_back_to_is_saved_with_the_rest_of_its_traffic() {
+    let steps = [(20, 50_000), (20, 75_000), (20, 300_000), (35, 300_000)];
+    for ((at, step_ms), ahead_for) in steps.into_iter().flat_map(|step| [1.0, 6.0, 15.0].map(|it| (step, it)))
+    {
+        let mut shard = Shard::start().await;
+        let start = shard.run_into_next_minute(at).await;
+        step_clocks(&shard, step_ms);
+        shard.run(ahead_for).await;
+        step_clocks(&shard, -step_ms);
+        shard.run(60.0).await;
+        // Each step is followed within five seconds.
+        let seconds = packets(&saved(&mut shard, start).await) / BACKGROUND;
+        assert!(
+            (40..=60).contains(&seconds),
+            "{seconds} seconds with {step_ms} ms at {at} s for {ahead_for} s"
+        );
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_minute_that_clocks_pass_through_before_its_time_is_superseded_when_that_comes() {
-    let mut shard = Shard::start().await;
-    let start = shard.run_into_next_minute(50).await;
-    step_clocks(&shard, 300_000);
-    shard.run(45.0).await;
-    step_clocks(&shard, -300_000);
-    shard.run(10.0).await;
-    shard.run((start + 375 - shard.epoch()) as f64).await;
-    assert!(saved(&mut shard, start + 300).await.superseded);
-    assert_eq!(packets(&saved(&mut shard, start + 180).await), 60 * BACKGROUND);
+async fn the_minute_that_a_lasting_step_ahead_ends_is_saved_within_seventy_seconds() {
+    for step in [100, 3600] {
+        let mut shard = Shard::start().await;
+        let left = shard.run_into_next_minute(25).await;
+        step_clocks(&shard, step * 1000);
+        shard.run(70.0).await;
+        assert!(is_saved(&mut shard, "a", left).await, "{step} s");
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_minutes_on_both_sides_of_a_step_ahead_are_saved_within_fifteen_seconds_of_their_ends() {
-    for step in [3, 30, 100, 3600] {
+async fn a_step_ahead_that_stands_delays_a_minute_by_no_more_than_its_size_or_a_minute() {
+    for (step, delay) in [(3, 3), (30, 30), (100, 60), (3600, 60)] {
         let mut shard = Shard::start().await;
-        let left = shard.run_into_next_minute(25).await;
-        let entered = (shard.epoch() + step) / 60 * 60;
+        shard.run_into_next_minute(25).await;
         step_clocks(&shard, step * 1000);
         shard.run(5.0).await;
-        for start in [left, entered] {
-            let wait = if start + 60 <= left + 25 + step { 10 } else { start + 75 - shard.epoch() };
-            shard.run(wait.max(0) as f64).await;
-            assert!(is_saved(&mut shard, "a", start).await, "{step} s");
-        }
+        let start = shard.epoch() / 60 * 60;
+        shard.run((start + 60 - shard.epoch() + delay + 15) as f64).await;
+        assert!(is_saved(&mut shard, "a", start).await, "{step} s");
     }
 }
 
@@ -491,23 +502,4 @@ async fn empty_replicas_do_not_save_again_a_minute_that_a_collector_knows_was_sa
     shard.run(70.0).await;
     assert_eq!(shard.ask("a", minute_of(start)).await, Reply::NotFound);
     assert!(is_saved(&mut shard, "a", start + 60).await);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_minute_that_clocks_leave_for_under_seven_seconds_is_saved_with_the_rest_of_its_traffic() {
-    let steps = [(20, 50_000), (20, 75_000), (20, 300_000), (35, 300_000)];
-    for ((at, step_ms), ahead_for) in steps.into_iter().flat_map(|step| [1.0, 6.0].map(|it| (step, it))) {
-        let mut shard = Shard::start().await;
-        let start = shard.run_into_next_minute(at).await;
-        step_clocks(&shard, step_ms);
-        shard.run(ahead_for).await;
-        step_clocks(&shard, -step_ms);
-        shard.run(60.0).await;
-        // Each step is followed within five seconds.
-        let seconds = packets(&saved(&mut shard, start).await) / BACKGROUND;
-        assert!(
-            (40..=60).contains(&seconds),
-            "{seconds} seconds with {step_ms} ms at {at} s for {ahead_for} s"
-        );
-    }
 }
