@@ -57,3 +57,24 @@ Both builds miss the goal for thousands of victims, where the [published runs](.
 ## Decision
 
 The fixes stay as they are. In these tables no block was false, and only 0.6.0 missed floods. The fixes did better in all three pairs on three cores, and worse in two of three on four, though inside the range of 0.6.0. Three runs that vary so much cannot rule out a small loss there, and cores that are shared with other work were not tried again. On the carrier, the medians show about 2% more processor time, under 1% more memory and 26 ms more at p99. The first and the last lie inside the range of 0.6.0.
+
+## Held replicas
+
+**Problem.** After the later fixes to matches, totals and copies, and the dossiers, [held replicas were late for 63 floods, some in each of five runs](dossiers.md#measurements), where they had been late for 4. Those two sets of runs were on different machines.
+
+**Method.** Commit eaf050fd, from before those fixes, took turns with dabe4a2a, which has them, for four rounds on one idle machine with 32 AMD EPYC cores. Both were built with `cargo build --release`, and each was judged by its own `floodwall bench --preset carrier --scale 0.2 --seconds 60 --hold-aggregators 0.5`. Each turn ran three clusters side by side, on ten cores each. In the later build's turns, the third made no dossiers, since its `is_bulky` was changed to return false. No run is left out, and none had a missed flood or a false or over-wide block. Times to block are in milliseconds.
+
+| build | seeds | p50 | p99 | longest | late, of 204 |
+| --- | --- | --- | --- | --- | --- |
+| before | 1, 2, 3, 4 | 558, 573, 567, 577 | 3,717, 1,775, 11,059, 1,933 | 4,275, 2,306, 11,557, 3,983 | 3, 0, 30, 1 |
+| after | 1, 2, 3, 4 | 560, 569, 562, 658 | 1,356, 1,748, 11,238, 2,031 | 2,165, 2,361, 11,724, 2,151 | 0, 0, 34, 0 |
+| before | 5 each time | 559, 560, 565, 556 | 8,037, 2,663, 2,184, 2,286 | 8,634, 3,256, 2,254, 2,783 | 24, 1, 0, 0 |
+| after | 5 each time | 555, 548, 560, 671 | 2,026, 1,517, 2,014, 2,266 | 2,484, 1,712, 2,295, 2,643 | 0, 0, 0, 0 |
+| before, as the third cluster | 5 each time | 575, 581, 567, 575 | 7,995, 6,947, 3,921, 10,517 | 9,219, 8,649, 4,237, 11,468 | 25, 32, 10, 18 |
+| after, with no dossiers | 5 each time | 554, 563, 568, 653 | 2,449, 2,064, 2,135, 3,643 | 2,638, 2,331, 2,470, 4,017 | 0, 0, 0, 8 |
+
+The machine waited 25, 2, 7 and 38 s for its host's processors in the earlier build's turns, and 8, 12, 79 and 228 s in the later build's. In that last turn the simulated routers fell behind on up to 0.3% of their ticks, but skipped no record.
+
+**Decision.** These fixes stay too, since the runs do not show that they made held replicas worse. Floods were late in nine of twelve runs before them, and in one of eight after. Nor is the bug mended: both builds took nearly 12 s with seed 3, and a build with these fixes had 52 late floods with seed 5 on the other machine. One build with one seed gave from 0 to 32 late floods here, so one run of each seed cannot rank two builds. The build that had only 4 late floods lies between these two, and was not run again.
+
+By the medians, the three replicas took 0.57 cores before and 0.60 after, and the largest took 235 and 263 MiB. A hold goes by what a replica was using, so a build that uses more may also get a larger ration.

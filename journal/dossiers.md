@@ -19,7 +19,7 @@ The copy is called a *dossier*. It shares the logs' past and copies their last s
 
 The first build also made dossiers on a [rationed](rations.md) replica, from 12,000 shares on. That passed the test which counts the work of one poll, but more real blocks were late. The copy and the other thread are paid from the same ration, so a rationed replica now judges its carpets itself.
 
-**That did not bring the earlier figures back.** The last build ran alone, on another machine, and also has later changes to the choice of matches. Whether those, the dossiers or the machine made it slower is not known.
+**That did not bring the earlier figures back.** The last build ran alone, on another machine, and also has later changes to the choice of matches. When builds from before and after those changes [took turns on one machine](cost-of-the-fixes.md#held-replicas), the later one was no worse, and runs of one build and seed had from 0 to 32 late floods. So the held runs below are too few to rank their builds.
 
 ## Measurements
 
