@@ -78,3 +78,5 @@ The machine waited 25, 2, 7 and 38 s for its host's processors in the earlier bu
 **Decision.** These fixes stay too, since the runs do not show that they made held replicas worse. Floods were late in nine of twelve runs before them, and in one of eight after. Nor is the bug mended: both builds took nearly 12 s with seed 3, and a build with these fixes had 52 late floods with seed 5 on the other machine. One build with one seed gave from 0 to 32 late floods here, so one run of each seed cannot rank two builds. The build that had only 4 late floods lies between these two, and was not run again.
 
 By the medians, the three replicas took 0.57 cores before and 0.60 after, and the largest took 235 and 263 MiB. A hold goes by what a replica was using, so a build that uses more may also get a larger ration.
+
+The manual's earlier figures for seeds 1 to 3 came from an older build. They were 1,099, 636 and 629 ms at p50, 9,586, 3,706 and 2,386 at p99, and 10,940, 4,487 and 3,235 at the longest, with 69, 9 and 1 late floods.
