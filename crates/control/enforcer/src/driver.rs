@@ -56,6 +56,8 @@ pub async fn start(
         installed: Arc::new(Mutex::new(installed)),
         clock: env.clock.clone(),
         metrics: Metrics::register(&env.monitor),
+        started_at: env.clock.instant(),
+        is_current: watch::Sender::new(false),
     };
     Ok((handle.clone(), run(env, handle, store, saved, bound)))
 }

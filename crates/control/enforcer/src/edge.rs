@@ -247,11 +247,12 @@ impl Keeper {
 
     async fn simulate(mut self) -> Infallible {
         while let Some(order) = self.orders.recv().await {
-            let version = order.version;
+            let (version, is_current) = (order.version, order.authority == Authority::Current);
             self.handle_order(order);
             let (changed, now) = (std::mem::take(&mut self.changed), self.handle.clock.now());
             let mut installed = self.handle.installed();
             installed.handle_installed(&self.filters, changed, version, now);
+            self.handle.is_current.send_replace(is_current);
             self.done.send_replace(());
         }
         std::future::pending().await

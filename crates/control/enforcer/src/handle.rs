@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::State;
@@ -9,17 +10,23 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use floodwall_model::{Action, Class, Filter, JsonMatch, Mitigation, Protocol, RuleId, Time, Volume};
+use floodwall_model::{
+    Action, Class, Filter, Instant, JsonMatch, Mitigation, Protocol, RuleId, Time, Volume,
+};
 use floodwall_node::Clock;
 use floodwall_wire::drops::Scope;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use tokio::sync::watch;
 
 use crate::edge::effect;
 use crate::installed::Installed;
 use crate::metrics::Metrics;
 use crate::pollers::{MOST_POLLERS, Of, Poller, Source};
+
+/// How long after its start a simulated edge's listing waits for the controllers.
+const CATCH_UP_WITHIN: Duration = Duration::from_secs(1);
 
 /// A handle on what an enforcer's edge holds.
 #[derive(Clone)]
@@ -27,6 +34,9 @@ pub struct Handle {
     pub(crate) installed: Arc<Mutex<Installed>>,
     pub(crate) clock: Clock,
     pub(crate) metrics: Metrics,
+    pub(crate) started_at: Instant,
+    /// A simulated edge has been given the current set since the start.
+    pub(crate) is_current: watch::Sender<bool>,
 }
 
 /// A filter that the edge holds.
@@ -112,6 +122,18 @@ impl Handle {
             .with_state(self.clone())
     }
 
+    /// A simulated edge restarts from its disk, which may lack the last filters that it listed. It catches up before it
+    /// answers, if the controllers are in reach.
+    async fn catch_up(&self) {
+        let is_simulated = self.installed().binding.settings.device().is_none();
+        let mut is_current = self.is_current.subscribe();
+        tokio::select! {
+            biased;
+            _ = is_current.wait_for(|is_current| *is_current || !is_simulated) => {}
+            () = self.clock.sleep_until(self.started_at + CATCH_UP_WITHIN) => {}
+        }
+    }
+
     pub(crate) fn installed(&self) -> MutexGuard<'_, Installed> {
         self.installed.lock().expect("a panic ends the process")
     }
@@ -142,6 +164,7 @@ struct FilterBody<'a> {
 }
 
 async fn filters(State(handle): State<Handle>) -> Response {
+    handle.catch_up().await;
     let filters = handle.filters();
     let bodies = filters.iter().map(|InstalledFilter { filter, installed_at, dropped }| {
         let (action, rate_limit_bps) = match filter.actions()[0] {

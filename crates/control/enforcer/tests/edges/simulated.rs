@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
+use axum::body::{Body, to_bytes};
+use axum::http::Request;
 use floodwall_fakes::{Conditions, DiskImage};
 use floodwall_model::{Class, Filter, Time, Volume};
 use floodwall_wire::rules::RuleUpdate;
 use floodwall_wire::veto::Vetoes;
+use serde_json::Value;
+use tower::ServiceExt;
 
 use crate::rig::*;
 
@@ -38,6 +42,45 @@ async fn with_every_controller_down_the_edge_keeps_its_rules_through_a_restart()
     assert_eq!(rig.handle.filters(), before);
     wait_ms(600_000).await;
     assert_eq!(rig.handle.filters(), before);
+}
+
+/// The targets that the API lists.
+async fn listed(rig: &Rig) -> Vec<String> {
+    let request = Request::get("/api/v1/filters").body(Body::empty()).unwrap();
+    let body = rig.handle.routes().oneshot(request).await.unwrap().into_body();
+    let answer: Value = serde_json::from_slice(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
+    answer["filters"].as_array().unwrap().iter().map(|it| it["target"].as_str().unwrap().into()).collect()
+}
+
+async fn a_new_filter_is_listed_through_a_kill(with: &[&str]) {
+    let mut rig = holding(1, &[A]).await;
+    wait_ms(1500).await;
+    rig.commit(2, &[filter(A, &[Class::Udp]), filter(B, &[])]);
+    wait_ms(100).await;
+    assert_eq!(listed(&rig).await, [A, B]);
+    rig.restart(|world| with.iter().for_each(|name| world.crash(name))).await;
+    assert_eq!(listed(&rig).await, [A, B], "after the restart");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_killed_enforcer_catches_up_before_it_lists_its_filters() {
+    a_new_filter_is_listed_through_a_kill(&[]).await;
+    a_new_filter_is_listed_through_a_kill(&CONTROLLERS[..1]).await;
+    a_new_filter_is_listed_through_a_kill(&CONTROLLERS[..2]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "after the restart")]
+async fn known_issue_a_simulated_edge_that_is_killed_with_every_controller_loses_its_newest_filters() {
+    a_new_filter_is_listed_through_a_kill(&CONTROLLERS).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_every_controller_down_the_saved_filters_are_listed_within_a_second() {
+    let mut rig = holding(1, &[A]).await;
+    wait_ms(1500).await;
+    rig.restart(|world| CONTROLLERS.iter().for_each(|name| world.crash(name))).await;
+    assert_eq!(tokio::time::timeout(Duration::from_millis(1010), listed(&rig)).await.unwrap(), [A]);
 }
 
 #[tokio::test(start_paused = true)]
