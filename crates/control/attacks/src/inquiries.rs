@@ -63,6 +63,12 @@ impl Inquirer<'_> {
         is_open.then(|| self.controller.peek(|ledger| in_force(ledger, attack).cloned()))?
     }
 
+    /// A kept rule's record is renewed in a lull, and so begins before its flood.
+    fn onset_of(&self, attack: &Attack) -> Time {
+        let kept = (attack.id != attack.rule).then(|| self.rule_of(attack)).flatten();
+        kept.map_or(attack.began_at, |rule| rule.proved_at().max(attack.began_at))
+    }
+
     async fn follow_onsets(&self) {
         let (mut serial, mut waiting) = (0, BTreeMap::new());
         loop {
@@ -72,10 +78,10 @@ impl Inquirer<'_> {
             }
             let now = self.controller.now();
             let changed = self.next_attacks(&mut serial, 16 * BATCH).into_iter();
-            waiting.extend(changed.map(|attack| ((attack.began_at, attack.id.clone()), attack)));
+            waiting.extend(changed.map(|attack| ((self.onset_of(&attack), attack.id.clone()), attack)));
             let due =
                 waiting.extract_if(..(now.plus_ms(-ONSET_AGE_MS.start), RuleId::default()), |_, _| true);
-            let due = due.filter(|(_, attack)| ONSET_AGE_MS.contains(&now.ms_since(attack.began_at)));
+            let due = due.filter(|((onset, _), _)| ONSET_AGE_MS.contains(&now.ms_since(*onset)));
             let rules =
                 due.filter_map(|(_, attack)| self.rule_of(&attack).filter(|it| it.description.is_none()));
             let rules = Vec::from_iter(rules.take(ONSETS_AT_ONCE));
@@ -117,7 +123,7 @@ impl Inquirer<'_> {
         let (epoch, second) = self.controller.account().latest(rule.target(), now.epoch())?;
         let size = second.seen(rule.filter.stopped()).least;
         let known = rule.description.iter().fold(before, |most, it| most.larger(it.total));
-        if epoch <= rule.detected_at.epoch() || size.within(known.times(Description::LARGER)) {
+        if epoch <= rule.proved_at().epoch() || size.within(known.times(Description::LARGER)) {
             return None;
         }
         for _ in 0..POLLS {

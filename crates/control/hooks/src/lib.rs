@@ -149,7 +149,7 @@ impl Sender {
                 let mut there = ledger.rule(target).into_iter().chain(ledger.alert(target));
                 there.find(|it| it.id() == event.rule.id()).map(|it| it.description.clone())
             });
-            let age_ms = self.controller.now().ms_since(event.rule.detected_at);
+            let age_ms = self.controller.now().ms_since(event.rule.proved_at());
             match latest {
                 Some(Some(description)) => Arc::make_mut(&mut event.rule).description = Some(description),
                 Some(None) if event.rule.evidence.is_some() && (0..INSTALLED_WITHIN_MS).contains(&age_ms) => {

@@ -3,7 +3,7 @@
 use floodwall_config::rate::traffic;
 use floodwall_config::words;
 use floodwall_model::{Action, ClassSet, EdgeKinds, Mitigation, RuleId, Volume};
-use floodwall_rules::{EdgeState, Event, EventKind, Facet, Incident, Origin, Rule, Subject};
+use floodwall_rules::{Change, EdgeState, Event, EventKind, Facet, Incident, Origin, Rule, Subject};
 use serde_json::{Value, json};
 
 const LINK_TEXT: &str = "Open in floodwall";
@@ -114,7 +114,7 @@ pub(crate) fn pagerduty(
         _ if reach == Reach::None => "critical",
         (Origin::Alert(_), _) | (_, Mitigation::Blackhole) => "critical",
         (_, Mitigation::Divert) => "error",
-        (Origin::Operator { .. }, Mitigation::Filter) => "info",
+        (Origin::Operator { .. }, Mitigation::Filter) if rule.filter.classes.is_empty() => "info",
         (_, Mitigation::Filter) => "warning",
     };
     let links = Vec::from_iter(
@@ -188,9 +188,13 @@ fn headline(event: &Event, reach: Reach) -> String {
     format!("{state}{part}: {} ({customer}){rate}{simulated}", rule.target())
 }
 
-/// That of a rule which has changed hands may be an earlier owner's.
+/// That of a rule which has changed hands may be an earlier owner's, and that of an operator's rule an earlier flood's.
 fn peak(rule: &Rule) -> Option<String> {
-    (rule.peak != Volume::ZERO && rule.reassigned_at().is_none()).then(|| traffic(rule.peak))
+    let has_returned = matches!(rule.origin, Origin::Operator { .. }) && rule.proved_at() > rule.detected_at;
+    let mut since = rule.timeline.iter().filter(|step| step.at >= rule.proved_at());
+    let is_stale = has_returned && !since.any(|step| matches!(step.change, Change::Peaked(_)));
+    let peak = if is_stale { rule.measured() } else { rule.peak };
+    (peak != Volume::ZERO && rule.reassigned_at().is_none()).then(|| traffic(peak))
 }
 
 fn facts(rule: &Rule) -> impl Iterator<Item = (&'static str, String)> {

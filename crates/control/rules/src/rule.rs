@@ -186,6 +186,11 @@ impl Rule {
         self.filter.fingerprint.as_ref()?.collateral_share().filter(|_| self.filter.ordered().is_empty())
     }
 
+    /// When its present flood was detected. One that returns to an operator's rule comes long after `detected_at`.
+    pub fn proved_at(&self) -> Time {
+        self.evidence.iter().fold(self.detected_at, |at, proof| at.max(proof.detected_at))
+    }
+
     /// The second of traffic that proved the flood.
     pub fn measured(&self) -> Volume {
         self.evidence.iter().flat_map(|crossing| &crossing.traffic).map(|(_, volume)| *volume).sum()

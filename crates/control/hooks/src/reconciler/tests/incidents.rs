@@ -1,7 +1,8 @@
-use floodwall_model::{Abilities, Class, Plans};
+use floodwall_model::{Abilities, Class, Plans, Volume};
 use floodwall_rules::{Measure, Unblocked};
 
 use super::*;
+use crate::message::{Reach, pagerduty};
 
 /// That of a flood which begins as a rig does.
 const FIRST: &str = "i1000000";
@@ -251,6 +252,7 @@ fn a_kept_rules_new_record_pages_nobody_and_its_next_flood_pages_by_its_own_proo
         rig.flood(HOST, &[]);
         rig.expect(&[("trigger", FIRST)]);
         rig.apply(Command::Block(Block::new(target, Class::Ntp.into(), None, "operator")));
+        rig.apply(Command::Peaked(vec![(target, id.clone(), Volume { packets: 1 << 30, bytes: 1 << 40 })]));
         rig.apply(Command::Narrow(vec![(target, id.clone(), rig.ledger.version())]));
         rig.pass(250);
         rig.apply(Command::Renew(vec![(target, id.clone())]));
@@ -266,7 +268,12 @@ fn a_kept_rules_new_record_pages_nobody_and_its_next_flood_pages_by_its_own_proo
         rig.ledger.follow_plans(&plans, false, rig.now);
         let [Call::Switch(Switch { rule: Some(told), .. })] = &rig.step(true)[..] else { panic!("no page") };
         assert!(rig.ledger.is_incident_open(told.incident.as_ref().unwrap()));
+        assert_eq!(told.proved_at(), proof.detected_at);
         assert_eq!(told.evidence, Some(proof));
+        let event = Event { sequence: 1, kind: EventKind::Change, at: rig.now, rule: told.clone() };
+        let page = pagerduty(&Subject::page(told), Some(&(event, Reach::All)), "", "");
+        assert_eq!(page["payload"]["severity"], "warning");
+        assert!(!page.to_string().contains(&floodwall_config::rate::traffic(told.peak)), "{page}");
     }
 }
 
