@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use floodwall_attacks::Search;
-use floodwall_model::{Epoch, NodeName};
+use floodwall_model::{Epoch, NodeName, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -97,14 +97,18 @@ pub(super) async fn find(
     }
     let (mut all, mut largest) = (Digester::default(), BTreeMap::new());
     let (mut days, mut customers) = (BTreeMap::<_, Sum>::new(), BTreeMap::<_, Sum>::new());
+    // Either record of a flood that was blocked by hand can lie outside the period. Behind late export, a record can end
+    // a while before it begins.
     let search = Search {
-        since: Some(from),
-        to: Some(to),
+        from: Some(Time::start_of(from.clamp(0, now) - 3600)),
         customer: customer.clone(),
         held_from,
         ..Search::default()
     };
     let mut add = |attack: Brief| {
+        if !(from..to).contains(&attack.began_at.epoch()) {
+            return;
+        }
         all.add(&attack);
         days.entry(attack.began_at.epoch().div_euclid(DAY) * DAY).or_default().add(&attack);
         if customer.is_none() {
@@ -116,7 +120,7 @@ pub(super) async fn find(
     };
     let mut by_hand = BlockedByHand::default();
     let survey = api.attacks.survey(search, |head| {
-        if head.is_attack() && head.onset() < to {
+        if head.is_attack() && (head.onset() < to || !head.gist.was_proved) {
             by_hand.sift(head).into_iter().for_each(&mut add);
         }
     });
