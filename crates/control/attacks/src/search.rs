@@ -28,8 +28,6 @@ pub struct Search {
     /// Only those that have nothing from before this second.
     pub held_from: Epoch,
     pub incident: Option<RuleId>,
-    /// Only those whose [`Head::onset`] is this or later.
-    pub since: Option<Epoch>,
     /// Only those whose target overlaps this.
     pub within: Option<IpNet>,
     /// As for [`is_found_by`].
@@ -68,7 +66,6 @@ impl Search {
             && self.to.is_none_or(|to| head.first_second() < to)
             && self.customer.as_ref().is_none_or(|customer| head.customer == *customer)
             && head.is_all_from(self.held_from)
-            && self.since.is_none_or(|since| head.onset() >= since)
             && (self.incident.is_none() || self.incident == head.gist.incident)
             && self.within.is_none_or(|within| within.contains(&head.target) || head.target.contains(&within))
             && (*head.id == *self.text || is_found_by(&self.text, &head.customer, head.target))

@@ -50,7 +50,8 @@ fn each_flood_under_a_standing_rule_is_an_attack_of_its_own_time() {
         controller.apply(&Command::Renew(over), now);
     }
     let since = |age| {
-        let found = controller.search(Search { since: Some(START + age), ..Search::default() });
+        let found =
+            controller.search(Search { from: Some(Time::start_of(START + age)), ..Search::default() });
         Vec::from_iter(found.iter().map(|it| (it.head.onset() - START, it.head.totals.volume().packets)))
     };
     assert_eq!(since(50), [(600, 50_000), (100, 100_000)]);

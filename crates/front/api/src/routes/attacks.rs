@@ -237,7 +237,6 @@ pub(super) async fn search(
         customer: query.customer,
         held_from: caller.since,
         incident: query.incident.map(Into::into),
-        since: None,
         within: query.within.as_deref().map(network).transpose()?,
         text: query.q.unwrap_or_default().trim().to_lowercase(),
         limit: limit + 1,
