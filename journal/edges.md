@@ -118,4 +118,4 @@ two that could have shared one. With a budget of four, that left a flood with on
 
 ## A filter that lapsed when a simulated enforcer was killed
 
-An independent model-run soak test saw a gap of 0.1 s, when a simulated enforcer was killed about a second after a flood began. Such an edge keeps its filters only in the process, and saves a new set after 0.2 to 1 s. The gap did not repeat at a real nftables edge. Its enforcer was killed 0, 0.1, 0.3 and 0.6 s after a block and restarted, and no packet of the flood passed.
+An independent model-run soak test saw a gap of 0.1 s, when a simulated enforcer was killed about a second after a flood began. Such an edge keeps its filters only in the process, and saves a new set after 0.2 to 1 s. The gap did not repeat at a real nftables edge. Its enforcer was killed 0, 0.1, 0.3 and 0.6 s after a block and restarted, and no packet of the flood passed. A simulated edge now [catches up before it lists its filters](bugs/killed-simulated-edge-listed-an-old-set.md).

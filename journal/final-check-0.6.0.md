@@ -32,6 +32,8 @@ No count was out of its bound, 1,563 of 1,893 windows were complete, and no rule
 
 Rules outlived their floods by 185 s at the median and 1,088 s at most. The interface allows that, since each fault of a collector that carried a flood restarts its quiet count. Only 37 of 3,063 records gave their figures upper ends.
 
+A record has upper ends only if every router and edge reported each of its seconds, since a pulse could lie in a missing one. This soak had a fault every 6 s. Later runs of `regressions/soak/load.py`'s first version, before 0.7.0, showed that faults are the cause. With no faults, 34 of 34 automatic rules' records had upper ends. With 15 and 23 faults in four minutes, 10 of 109 and 11 of 117 had. With no faults, 32 of 80 operators' rules had none, and 31 of those stood for under 3 s. Four of eight alerts had none, which was not traced.
+
 | scenario | routers late by | what happened |
 | --- | --- | --- |
 | `storm-v6` | 45 ms | **A flood was missed.** Beside 50,000 victims, another customer's flood at 20 times its limit had no rule when the run ended 15.6 s later, though the budget had room. Three more took 5 to 14 s. 6,321 victims had neither a filter nor an alert after 10 s. Collectors gave up their counts. |

@@ -382,6 +382,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [One rival route in GoBGP ended the whole rule](rival-route-ends-a-rule.md)
 - [A row that was carved out of a cover had no filter for up to 2 s](row-carved-out-of-a-cover.md)
 - [An enforcer that restarted on a stale bundle cleared its edge](stale-bundle-clears-the-edge.md)
+- [A simulated edge that was killed came back without its newest filter](killed-simulated-edge-listed-an-old-set.md)
 - [A stopped enforcer came back with an old set](stopped-enforcer-has-an-old-set.md)
 - [A wide rule that did not fit displaced installed filters](waiting-rule-displaces-filters.md)
 - [A wide diversion took its customer's inner row that had not opted in](wide-diversion-takes-an-inner-row.md)
