@@ -1,6 +1,6 @@
 # Fuzzing
 
-`fuzz/run SECONDS [CAPTURE.pcap...]` runs six cargo-fuzz targets, a core each, with overflow checks on.
+`fuzz/run SECONDS [CAPTURE.pcap...]` runs seven cargo-fuzz targets, a core each, with overflow checks on.
 
 | target | input | goes through |
 | --- | --- | --- |
@@ -10,6 +10,7 @@
 | `watches` | watches with any values, among records | a forwarder, which must send no packet in two sums |
 | `messages` | wire frames, which are also what a spool holds | decoding; for alarms, deltas, replicas' exchanges and queries, a replica |
 | `stored` | summaries, minutes, plans, saved decoder state, a roster of routers | decoding, then use |
+| `texts` | customer files, lists for `sync`, `floodwall.toml`, matches | reading, writing and reading again; syncing twice |
 
 Each target uses what it decodes, because a value that parses and later overflows is the likelier fault. Checksums
 are left out or computed by the target, since a fuzzer would not guess them. `flows`
@@ -65,6 +66,20 @@ Then each target ran for 30 minutes on 5a87b2b, on a core of its own. They were 
 
 The detector and the routers' clocks changed meanwhile. So four targets went on from that corpus for eight minutes on 5a1fd74: `alarms` for 1,551,534
 executions, `watches` 1,975,856, `flows` 615,399 and `messages` 832,978. There was one more stop of `flows` for memory, and nothing else.
+
+## After 0.6.0
+
+Each target ran for ten minutes on a802ba43, at a low priority on a machine with four times as much work as cores. So each had only a part of a core.
+
+| target | executions | edges covered | findings |
+| --- | --- | --- | --- |
+| `alarms` | 128,577 | 7,948 | 15 inputs. The 12 that were replayed show [one overflow](bugs/alarm-time-overflowed.md). |
+| `watches` | 828,556 | 3,909 | none |
+| `flows` | 300,981 | 7,287 | none |
+| `messages` | 104,819 | 13,441 | none |
+| `sketches` | 881,027 | 2,881 | none |
+| `stored` | 3,295,978 | 6,350 | none |
+| `texts` | 694,118 | 5,525 | none |
 
 ## Not covered
 
