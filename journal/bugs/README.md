@@ -224,7 +224,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [An order that ran out left a whole protocol dropped, or a gap beside another match](order-ended-as-a-whole-protocol.md)
 - [Counters were taken for a flood that they did not prove](counters-taken-for-the-wrong-flood.md)
 - [One rule that an edge lacked hid the misses of all the others](stuck-rule-hid-misses.md)
-- [An nftables rate limit was charged at each pass through prerouting](rate-limit-charged-at-each-pass.md)
+- [An nftables rate limit is charged at each pass through prerouting](rate-limit-charged-at-each-pass.md)
 - [A customer's own inner row holds a wide rule for ever](own-inner-row-holds-a-rule.md)
 - [A pulse during a cut was forgotten when the site returned](pulse-in-a-cut-is-forgotten.md)
 - [What a collector saw in a cut is judged by its routers' peaks](pulses-in-a-cut-are-judged-roughly.md)

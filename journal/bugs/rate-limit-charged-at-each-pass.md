@@ -1,9 +1,17 @@
-# An nftables rate limit was charged at each pass through prerouting
+# An nftables rate limit is charged at each pass through prerouting
 
-An independent model-run test of the edges found this.
+An independent model-run test of the edges found this. It is open.
 
-Behind two bridges that both call netfilter, a limit of 2 Mbit/s let almost nothing through. The first pass took the tokens, and the second dropped the packet.
+Behind two bridges that both call netfilter, a limit of 2 Mbit/s lets almost nothing through. The first pass takes the tokens, and the second drops the packet. The script `edges/rate_limit_is_charged_at_each_pass` shows it, and is expected to fail.
 
-The last rule of the base chain now sets one bit in the mark of packets to rate-limited targets, and limits skip packets that have it. It comes last so that nested limits are all charged in the first pass. A limit for each interface would have let the rate through once for each uplink, and a packet's priority does not survive a veth pair. The cost is that bit of the mark.
+## A fix that was undone
 
-The test is the script `edges/rate_limit_is_charged_at_each_pass`.
+The base chain set one bit in the mark of packets to rate-limited targets, and limits skipped packets that had it. The two bridges then passed 2.01 Mbit/s. But a mark belongs to the host, and an independent model-run test of the fix found three faults. No release had them.
+
+| the host | what happened | script, which passes without the fix |
+| --- | --- | --- |
+| It routes by `ip rule fwmark 1`, with no mask. | A limit on one UDP port lost all TCP to the /24, and to its never-block address. | `edges/rate_limit_breaks_policy_routing` |
+| It ends a VXLAN tunnel inside the target. | Inner packets inherited the bit, so a limit of 1 Mbit/s passed all 4. | `edges/tunnelled_flood_skips_its_rate_limit` |
+| It sets a whole mark between the passes. | The bit was lost, and a limit of 2 Mbit/s again passed 0.02 to 0.04. | none |
+
+The first two are worse than the bug, so floodwall leaves marks alone. A limit for each interface would let the rate through once for each uplink, and a packet's priority does not survive a veth pair.

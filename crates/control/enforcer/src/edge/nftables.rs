@@ -202,10 +202,7 @@ impl Known {
         let is_unwanted = |name: &String| prune && name != BASE && !wanted.contains_key(name);
         let targets = self.chains.keys().filter(|name| !is_unwanted(name)).filter_map(|name| target_of(name));
         let hook = format!("{{ type filter hook prerouting priority {PRIORITY}; }}");
-        let limited =
-            wanted.iter().filter(|(_, it)| !it.limits.is_empty()).filter_map(|(name, _)| target_of(name));
-        let limited = IpNet::aggregate(&limited.collect());
-        self.write(BASE, &Chain::base(targets, trusted, &limited), &hook, &mut script);
+        self.write(BASE, &Chain::base(targets, trusted), &hook, &mut script);
         if !prune {
             return script;
         }

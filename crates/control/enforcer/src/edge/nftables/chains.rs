@@ -15,9 +15,6 @@ use xxhash_rust::xxh3::xxh3_64;
 /// IPv6 finds its neighbours by ICMP, so dropping this would cut a target off for every protocol. Only a packet
 /// from the link itself can have that hop limit (RFC 4861).
 const NEIGHBOUR_DISCOVERY: &str = "ip6 hoplimit 255 icmpv6 type 133-136 return";
-/// A packet can pass prerouting several times, as through two bridges. This bit of its mark says that it has been charged to
-/// its rate limits.
-const CHARGED: &str = "0x80000000";
 /// A filter with more cells than this is counted as a whole, since every counter is listed each second.
 pub(super) const MOST_CELLS: usize = 256;
 
@@ -32,27 +29,20 @@ pub(super) struct Chain {
 }
 
 impl Chain {
-    /// The `limited` prefixes are those with rate limits, in order and with none inside another.
-    pub(super) fn base(targets: impl Iterator<Item = IpNet>, trusted: &[IpNet], limited: &[IpNet]) -> Self {
+    pub(super) fn base(targets: impl Iterator<Item = IpNet>, trusted: &[IpNet]) -> Self {
         let mut by_length = BTreeMap::<_, Vec<_>>::new();
         for target in targets {
             let jump = format!("{} : jump {}", target.addr(), chain_name(target));
             by_length.entry((family(target), Reverse(target.netmask()))).or_default().push(jump);
         }
-        let for_each_family = |field: &str, prefixes: &[IpNet], statement: &str| {
-            let families = prefixes.chunk_by(|one, next| family(*one) == family(*next));
-            let rule = |all: &[IpNet]| {
-                format!("{} {field} {{ {} }} {statement}", family(all[0]), all.iter().join(", "))
-            };
-            families.map(rule).collect_vec()
-        };
-        let spared = for_each_family("saddr", trusted, "return");
-        let charged = for_each_family("daddr", limited, &format!("meta mark set meta mark | {CHARGED}"));
+        let spared = trusted.iter().chunk_by(|source| family(**source));
+        let spared = spared
+            .into_iter()
+            .map(|(family, mut sources)| format!("{family} saddr {{ {} }} return", sources.join(", ")));
         let jumps = by_length.into_iter().map(|((family, Reverse(mask)), jumps)| {
             format!("{family} daddr & {mask} vmap {{ {} }}", jumps.join(", "))
         });
-        let rules =
-            [NEIGHBOUR_DISCOVERY.into()].into_iter().chain(spared).chain(jumps).chain(charged).collect();
+        let rules = [NEIGHBOUR_DISCOVERY.into()].into_iter().chain(spared).chain(jumps).collect();
         Self { rules, ..Self::default() }.sealed()
     }
 
@@ -85,9 +75,7 @@ impl Chain {
                     Action::Drop => chain.rules.push(format!("{test} {counter} drop")),
                     Action::RateLimit { bps } => {
                         let name = name(format!("limit_{target}_{bps}"));
-                        chain.rules.push(format!(
-                            "{test} meta mark & {CHARGED} == 0 limit name \"{name}\" {counter} drop"
-                        ));
+                        chain.rules.push(format!("{test} limit name \"{name}\" {counter} drop"));
                         chain.rules.push(format!("{test} return"));
                         chain.limits.insert(name, bps);
                     }
