@@ -489,8 +489,7 @@ impl Detector {
         };
         let wants_usual = std::mem::take(&mut fitting.has_more_usual) || fitting.follower.is_none();
         let onset = fitting.first.0.start;
-        let usual = wants_usual
-            .then(|| view.as_ref().and_then(|it| it.before_flood(onset, scope.limits, &self.collectors)));
+        let usual = wants_usual.then(|| view.as_ref().and_then(|it| self.usual_before(target, it, onset)));
         let work = PER_SPECIMEN * (100 + traffic.len() + usual.iter().flatten().map(Vec::len).sum::<usize>());
         let peaks = || view.as_ref().map_or([1.0; _], |it| it.peaks(onset));
         let follower = fitting.follower.get_or_insert_with(|| Follower::new(peaks(), now));
@@ -578,7 +577,7 @@ impl Detector {
             let recent = view.iter().flat_map(|it| it.timed_without_rising(target, row)).collect_vec();
             if std::mem::take(&mut fitting.has_more_usual) {
                 follower.set_usual(
-                    view.and_then(|it| it.before_flood(fitting.first.0.start, &limits, &self.collectors)),
+                    view.and_then(|it| self.usual_before(target, &it, fitting.first.0.start)),
                     scope,
                     before.collateral_share(),
                 );

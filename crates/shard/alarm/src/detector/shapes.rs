@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use floodwall_model::{Portion, Role, Time, Volume};
+use floodwall_model::{Portion, Role, Selector, Time, Volume};
 use floodwall_wire::alarm::Description;
 use floodwall_wire::dual::Source;
 use ipnet::IpNet;
@@ -10,7 +10,7 @@ use ipnet::IpNet;
 use super::copies::Feed;
 use super::matches::Fitting;
 use super::series::Slice;
-use super::summary::{Specimen, Summary, View};
+use super::summary::{KEPT, Specimen, Summary, View};
 use super::track::Test;
 use super::{CollectorId, Detector};
 use crate::SECOND;
@@ -34,7 +34,19 @@ pub(super) struct Described {
     asked: (u32, Time),
     pub(super) fitting: Option<Box<Fitting>>,
     /// Under an operator's matches, its traffic when it last had no flood. One that they stop is never proved, and so has no fitting.
-    calm: Option<Vec<Portion>>,
+    calm: Option<Box<Calm>>,
+}
+
+struct Calm {
+    /// What the matches hit is from the last description, since collectors send that only when they are asked.
+    traffic: Vec<Portion>,
+    /// The operator's matches, and when they were last seen to stand.
+    matches: Vec<Selector>,
+    stood: Slice,
+}
+
+fn is_stopped(portion: &Portion, matches: &[Selector]) -> bool {
+    portion.shape.headers().without_mean().are_stopped_by(matches)
 }
 
 /// What a target's traffic looks like, in amounts a second.
@@ -130,14 +142,29 @@ impl Detector {
             else {
                 continue;
             };
-            let view = described.summary.view(present, |it| self.can_be_hit(it));
-            if self.has_whole_present()
-                && !self.is_flood(target, view.arriving(PRESENT).map(|(_, rate)| rate))
-                && let Some(past) = self.calm_past(target, &view, present)
-            {
-                self.described.entry(target).and_modify(|it| it.calm = Some(past));
-            }
+            let is_fresh = self.now.ms_since(described.described_at) < 2 * STALE_MS;
+            let end = if is_fresh { self.slice(described.described_at) } else { present };
+            let view = described.summary.view(end, |it| self.can_be_hit(it));
+            let is_calm = self.has_whole_present()
+                && !self.is_flood(target, view.arriving(PRESENT).map(|(_, rate)| rate));
+            let new = is_calm.then(|| self.calm_past(target, &view, end)).flatten();
+            let matches = self.manual_matches(target);
+            self.described.entry(target).and_modify(|it| {
+                let traffic = match (new, it.calm.take()) {
+                    (Some(mut new), Some(old)) if !is_fresh => {
+                        new.retain(|it| !is_stopped(it, &matches));
+                        new.extend(old.traffic.iter().filter(|it| is_stopped(it, &matches)));
+                        Some(new)
+                    }
+                    (new, old) => new.or(old.map(|it| it.traffic)),
+                };
+                it.calm = traffic.map(|traffic| Calm { traffic, matches, stood: present }.into());
+            });
         }
+    }
+
+    fn manual_matches(&self, target: IpNet) -> Vec<Selector> {
+        self.tree.fine.get(&target).into_iter().flat_map(|it| it.0.manual()).copied().collect()
     }
 
     /// The traffic before the present, unless that was a flood.
@@ -145,6 +172,21 @@ impl Detector {
         let limits = self.limits_of(target).unwrap_or_default();
         let past = view.before_flood(present - PRESENT / 3, &limits, &self.collectors);
         past.filter(|it| !self.is_flood(target, it.iter().copied()))
+    }
+
+    /// The traffic before a flood that was proved from `onset`. What an order was stopping until then is unknown or flooded, so
+    /// the calm traffic stands for it.
+    pub(super) fn usual_before(&self, target: IpNet, view: &View<'_>, onset: Slice) -> Option<Vec<Portion>> {
+        let mut past =
+            view.before_flood(onset, &self.limits_of(target).unwrap_or_default(), &self.collectors)?;
+        let calm = self.described.get(&target).and_then(|it| it.calm.as_ref());
+        if let Some(calm) = calm.filter(|it| onset - it.stood < KEPT) {
+            let standing = self.manual_matches(target);
+            let was_hidden = |it: &Portion| is_stopped(it, &calm.matches) && !is_stopped(it, &standing);
+            past.retain(|it| !was_hidden(it));
+            past.extend(calm.traffic.iter().copied().filter(was_hidden));
+        }
+        Some(past)
     }
 
     /// Whether some amounts a second are over one of a target's limits.
@@ -166,13 +208,12 @@ impl Detector {
         let mut described = [target].into_iter().chain(super::tree::wider(target, row.prefix));
         let is_whole = |it: &&Described| it.summary.is_known() && it.described_at > self.left_until(row);
         let summary = &described.find_map(|it| self.described.get(&it).filter(is_whole))?.summary;
-        let (aside, ruling) = (self.tree.aside(target, Test::Chosen), self.tree.fine.get(&target));
-        let (is_aside, manual) =
-            (aside.within(target), Vec::from_iter(ruling.into_iter().flat_map(|it| it.0.manual()).copied()));
+        let aside = self.tree.aside(target, Test::Chosen);
+        let (is_aside, manual) = (aside.within(target), self.manual_matches(target));
         Some(summary.view(self.slice(self.now), |it| {
             target.contains(&it.host)
                 && !is_aside(it.host.into(), it.tag)
-                && !it.portion.shape.headers().without_mean().are_stopped_by(&manual)
+                && !is_stopped(&it.portion, &manual)
                 && !self.is_copy(it)
         }))
     }
@@ -201,7 +242,7 @@ impl Detector {
         let usual = match fitting {
             Some(fitting) => fitting.usual().map(<[_]>::to_vec),
             None if calm.is_some() && self.is_flood(target, view.arriving(PRESENT).map(|it| it.1)) => {
-                calm.clone()
+                calm.as_ref().map(|it| it.traffic.clone())
             }
             None => self.calm_past(target, &view, present),
         };

@@ -18,7 +18,7 @@ use super::track::Test;
 use crate::SECOND;
 
 /// A specimen is kept for this long after it has arrived, or for as long again as its flow lasted.
-const KEPT: Slice = 12 * SECOND;
+pub(super) const KEPT: Slice = 12 * SECOND;
 /// For this long, so many are kept of each second and tag. After that, so many of each second that pass or do not.
 const FRESH: (Slice, usize) = (2 * SECOND, 192);
 const OLDER: usize = 24;
