@@ -10,7 +10,7 @@ A post did not say whose it was.
 
 - One poller that posts eight times a second under a pulsing flood can send the same bodies at the same times as eight late pollers under a steady one. The first has a higher peak.
 - Pollers of which one dies in mid-flood can send the same as pollers whose flood ends while their loops slow by one poller's share. They can also send the same as one program that makes a request for each router with drops, when one router's drops end. The first are owed a hold, and the others an end. The rule is held, which is the safe side (`a_program_that_posts_less_while_other_drops_go_on_is_taken_for_two_of_which_one_has_stopped`).
-- That program sends two requests with drops each second, and one empty list once the flood is over. Two pollers send the same if one dies just as the last of the other's drops end, or if it began to post only in this flood. Here the rule ends, since a hold would make it ten minutes late after every flood for a program that follows the manual of 0.6.0 (`a_program_that_posts_for_each_router_with_drops_is_not_missed_when_they_end`). This is not the safe side. Names avoid it.
+- That program sends two requests with drops each second, and one empty list once the flood is over. Two pollers send the same if one dies just as the last of the other's drops end. Here too the rule is held (`a_poller_that_dies_just_as_the_other_drops_end_holds_rules`), so such a program needs a name for its rules to end on time. At an edge that exports its drops, the count is taken for complete again, or that program would never prove a miss after its first flood. If a poller did die just then, its rule is widened.
 - At an edge that exports its drops, a router that has never had a poller looks like a filter that misses. So does one whose poller had been gone for ten minutes when the enforcer restarted, which is how a poller is retired. The rule is widened.
 
 ## Options
@@ -54,7 +54,7 @@ A program may make a request for each router that has drops, and one empty reque
 | Count posts that come together as one. | Pollers that all post on the second would be one, and a death would go unnoticed. |
 | Always count a second's posts with drops as one. | A death would go unnoticed whenever every router has some drops. |
 | Count pollers only by their empty lists before the flood. | One that starts in mid-flood would never be missed. |
-| Count a second's posts with drops as one, once all drops have ended and nothing shows a death. | It was chosen. |
+| Count a second's posts with drops as one, once all drops have ended and nothing shows a death. | It decides whether a count is complete. It once released holds too, which [ended a rule in mid-flood](bugs/poller-died-as-drops-ended.md). |
 
 Two things show a death. Empty lists come from fewer pollers than there surely were, which is those with empty lists and one more for any drops. Or posts were lacking before the drops ended, and no earlier time without drops had counted the pollers.
 

@@ -239,6 +239,12 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A row's move restarted its rules' counts](row-move-restarts-count.md)
 - [Several pollers were taken for one](several-pollers-shared-one-meter.md)
 - [A live poller that posted less held its rule](fewer-posts-held-a-rule.md)
+- [A long order's end took the service down](long-order-ended-over-the-service.md)
+- [An order on a subnet leaves a gap for one host's flood](subnets-order-leaves-a-gap.md)
+- [A restart renewed a dead poller's ten minutes](restart-renewed-a-dead-poller.md)
+- [After one long flood, counters never proved a miss](long-flood-ended-widening.md)
+- [A paused enforcer invented a poller](pause-invented-a-poller.md)
+- [A rule ended when its poller died just as other drops ended](poller-died-as-drops-ended.md)
 - [A flood that ended as its filter went in left every edge with a share of nothing](short-flood-showed-no-shares.md)
 - [Counters posted every 1.3 s blackholed a flood under the size](slow-counter-loop.md)
 - [A flood split between two kinds of edge lost its rule](split-flood-looks-quiet.md)

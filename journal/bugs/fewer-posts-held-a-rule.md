@@ -6,6 +6,6 @@
 
 **Cause.** Every request of an unnamed series was counted as one poller's turn, so the flood's end looked like a poller's death.
 
-**Fix.** When all drops end and nothing shows a death, each earlier second's requests with drops count as one. The route then went after 63 s. [Pollers](../pollers.md#one-program-that-posts-less) has the options and what remains.
+**A fix that was undone.** When all drops ended and nothing showed a death, each earlier second's requests with drops counted as one. The route then went after 63 s, but another [rule ended in mid-flood](poller-died-as-drops-ended.md). So this bug is open. [Pollers](../pollers.md#one-program-that-posts-less) has the options.
 
-**Test.** `a_program_that_posts_for_each_router_with_drops_is_not_missed_when_they_end` and `the_end_of_the_others_drops_does_not_excuse_a_poller_that_has_stopped` in `pollers::tests`, and `regressions/edges/fewer_posts_hold_a_rule.py`.
+**Test.** `regressions/edges/fewer_posts_hold_a_rule.py` is expected to fail.

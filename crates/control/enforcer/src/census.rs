@@ -4,7 +4,7 @@
 //! have been, by half of one poller's. Pollers that slow down look the same, and get the same answer.
 //!
 //! One program may also make a request for each router that has drops. That shows only when all drops have ended, and every
-//! poller posts one empty list.
+//! poller posts one empty list. The count is then full again. Rules are still held, since a poller that dies just then looks the same.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,10 +14,10 @@ use floodwall_wire::drops::Headcount;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::pollers::DOUBTED;
+use crate::pollers::{DOUBTED, POSTED_WITHIN};
 
 /// Posts are counted in stretches of this length.
-const STRETCH: Duration = Duration::from_secs(5);
+pub(crate) const STRETCH: Duration = Duration::from_secs(5);
 /// A post counts evenly over so long, or pollers that post together would fall into one stretch or the next as a body.
 const TURN: Duration = Duration::from_secs(1);
 
@@ -28,11 +28,14 @@ struct Stretch {
     with_drops: Duration,
     /// The part of it that any post with drops covers.
     dropping: Duration,
+    /// Posts that follow a silence may be making up for it, so they show no more pollers than were known.
+    ceiling: Option<Headcount>,
 }
 
 impl Stretch {
     fn pollers(&self) -> Headcount {
-        Headcount::of((self.empty + self.with_drops).div_duration_f64(STRETCH))
+        let posting = Headcount::of((self.empty + self.with_drops).div_duration_f64(STRETCH));
+        self.ceiling.map_or(posting, |it| it.min(posting))
     }
 
     fn is_idle(&self) -> bool {
@@ -58,8 +61,31 @@ fn most(pollers: impl Iterator<Item = Headcount>) -> Headcount {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Expected {
     /// If one program made all the posts with drops, and if each was another poller's.
-    pub(crate) fewest: Headcount,
+    fewest: Headcount,
     pub(crate) most: Headcount,
+    /// How many make the count full.
+    full: Headcount,
+    /// For how many stretches one has been missing, and the most that have posted in those.
+    lacking: usize,
+    left: Headcount,
+}
+
+impl Expected {
+    pub(crate) fn is_like(&self, other: &Self) -> bool {
+        let counts = |it: &Self| [it.fewest, it.most, it.full, it.left];
+        self.lacking == other.lacking
+            && std::iter::zip(counts(self), counts(other)).all(|(own, theirs)| own.is_about(theirs))
+    }
+}
+
+/// The most pollers that there have ever been.
+#[derive(Debug, Default)]
+struct Ever {
+    /// If one program made all the posts with drops, and if it made only those that ended with all drops.
+    fewest: Headcount,
+    full: Headcount,
+    /// The latter before a time without drops first counted them, if one has.
+    uncounted: Option<Headcount>,
 }
 
 #[derive(Debug)]
@@ -71,25 +97,36 @@ pub(crate) struct Census {
     dropping_until: Instant,
     /// The newest is first.
     past: VecDeque<Stretch>,
-    /// The most that there were in the stretches before those.
-    formerly: Headcount,
+    ever: Ever,
+    posted_at: Instant,
 }
 
 impl Census {
     pub(crate) fn new(now: Instant) -> Self {
-        let (open, past, formerly) = Default::default();
-        Self { open, stretch_at: now, dropping_until: now, past, formerly }
+        let (open, past, ever) = Default::default();
+        Self { open, stretch_at: now, dropping_until: now, past, ever, posted_at: now }
     }
 
     /// One that has yet to hear those who are expected.
-    pub(crate) fn resume(Expected { fewest, most }: Expected, now: Instant) -> Self {
-        let [dropping, with_drops] = [fewest, most].map(|it| STRETCH.mul_f64(it.pollers()));
-        let before = Stretch { empty: Duration::ZERO, with_drops, dropping };
-        Self { past: [Stretch::default(), before, before].into(), ..Self::new(now) }
+    pub(crate) fn resume(Expected { fewest, most, full, lacking, left }: Expected, now: Instant) -> Self {
+        let stretches = |pollers: Headcount, count| {
+            let [dropping, with_drops] =
+                [fewest.min(pollers), pollers].map(|it| STRETCH.mul_f64(it.pollers()));
+            std::iter::repeat_n(Stretch { with_drops, dropping, ..Stretch::default() }, count)
+        };
+        let past = itertools::chain!(
+            [Stretch::default()],
+            stretches(left, lacking.saturating_sub(1)),
+            stretches(most, 2)
+        );
+        Self { past: past.collect(), ever: Ever { fewest, full, uncounted: None }, ..Self::new(now) }
     }
 
     pub(crate) fn handle_post(&mut self, has_drops: bool, now: Instant) {
         self.handle_time(now);
+        if now - std::mem::replace(&mut self.posted_at, now) > POSTED_WITHIN {
+            self.open[0].ceiling = Some(most(self.pollers()).min(self.ever.full));
+        }
         let (border, until) = (self.stretch_at + STRETCH, now + TURN);
         let split =
             |from: Instant| [until.min(border) - from.min(border), until.max(border) - from.max(border)];
@@ -111,23 +148,38 @@ impl Census {
             self.past.push_front(self.open[0]);
             self.open = [self.open[1], Stretch::default()];
             if STRETCH * self.past.len() as u32 >= DOUBTED {
-                self.formerly = self.formerly.max(most(self.pollers().rev().take(2)));
                 self.past.pop_back();
             }
-            if self.have_only_drops_ended() {
-                self.past.iter_mut().for_each(|it| *it = it.merged());
-            }
+            self.note_newest_stretch();
         }
     }
 
-    fn pollers(&self) -> impl DoubleEndedIterator<Item = Headcount> {
+    fn note_newest_stretch(&mut self) {
+        let Some((one, next)) = self.past.iter().next_tuple() else { return };
+        let (pair, ever) = ([one, next], &mut self.ever);
+        if pair.iter().all(|it| it.is_idle() && !it.empty.is_zero()) {
+            ever.uncounted.get_or_insert(ever.full);
+        }
+        ever.fewest = ever.fewest.max(most(pair.iter().map(|it| it.merged().pollers())));
+        ever.full = ever.full.max(most(pair.iter().map(|it| it.pollers())));
+        if self.have_only_drops_ended() {
+            let fewest = self.ever.fewest;
+            self.ever = Ever { fewest, full: fewest, uncounted: self.ever.uncounted.min(Some(fewest)) };
+        }
+    }
+
+    fn pollers(&self) -> impl Iterator<Item = Headcount> {
         self.past.iter().map(Stretch::pollers)
     }
 
     pub(crate) fn expected(&self) -> Expected {
+        let (all, lacking) = (most(self.pollers()), self.lacking());
         Expected {
             fewest: most(self.past.iter().map(|it| it.merged().pollers())),
-            most: most(self.pollers()),
+            most: all,
+            full: all.min(self.ever.full),
+            lacking,
+            left: most(self.pollers().take(lacking + 1)),
         }
     }
 
@@ -137,25 +189,25 @@ impl Census {
         if self.past.iter().position(|it| !it.is_idle()) != Some(2) {
             return false;
         }
-        let mut pairs = self.past.iter().rev().tuple_windows();
-        let counted_at =
-            pairs.position(|(one, next)| [one, next].iter().all(|it| it.is_idle() && !it.empty.is_zero()));
-        let uncounted = most(self.pollers().rev().take(counted_at.unwrap_or(usize::MAX)));
-        let (now, expected) = (most(self.pollers().take(2)), self.expected());
+        let (now, Ever { fewest, full, uncounted }) = (most(self.pollers().take(2)), &self.ever);
         let at_the_end = self.pollers().skip(2).take(2).max().unwrap_or_default();
-        let thinned_earlier = now.lacks_one_of(uncounted) && at_the_end.lacks_one_of(expected.most);
-        !now.lacks_one_of(expected.fewest) && !thinned_earlier
+        let thinned_earlier = now.lacks_one_of(uncounted.unwrap_or(*full)) && at_the_end.lacks_one_of(*full);
+        !now.lacks_one_of(*fewest) && !thinned_earlier
     }
 
     /// For how long one of the last ten minutes' pollers has been missing, at the least and at the most.
     pub(crate) fn absence(&self) -> [Duration; 2] {
-        let expected = most(self.pollers());
-        let stretches = kept_up(self.pollers()).take_while(|it| it.lacks_one_of(expected)).count() as u32;
+        let stretches = self.lacking() as u32;
         [stretches, stretches + 2].map(|it| STRETCH * it)
+    }
+
+    fn lacking(&self) -> usize {
+        let expected = most(self.pollers());
+        kept_up(self.pollers()).take_while(|it| it.lacks_one_of(expected)).count()
     }
 
     /// Whether as many post now as ever have.
     pub(crate) fn is_full(&self) -> bool {
-        self.pollers().next().is_none_or(|now| !now.lacks_one_of(most(self.pollers()).max(self.formerly)))
+        self.pollers().next().is_none_or(|now| !now.lacks_one_of(self.ever.full))
     }
 }

@@ -12,7 +12,7 @@ use floodwall_model::Instant;
 use floodwall_wire::drops::Headcount;
 use serde::{Deserialize, Serialize};
 
-use crate::census::{Census, Expected};
+use crate::census::{Census, Expected, STRETCH};
 
 /// A poller has covered a second if it posted within this long of its end.
 pub(crate) const POSTED_WITHIN: Duration = Duration::from_secs(3);
@@ -48,7 +48,7 @@ pub(crate) struct Source {
 #[derive(Debug)]
 struct Known {
     source: Source,
-    /// When it last posted, or else when the enforcer started.
+    /// When it last posted, leaving out any time for which the enforcer was down.
     last_at: Instant,
     /// When it first posted to this life of the enforcer.
     first_at: Option<Instant>,
@@ -66,15 +66,17 @@ impl Known {
     }
 }
 
-/// The pollers that an enforcer waits for, as it saves them.
+/// The pollers that an enforcer waits for, as it saves them, each with how long it has been silent.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Roster(BTreeMap<(Of, Poller), Option<Expected>>);
+pub(crate) struct Roster(BTreeMap<(Of, Poller), (Duration, Option<Expected>)>);
 
 impl Roster {
     pub(crate) fn is_like(&self, other: &Self) -> bool {
-        let counts = |of: &Self| Vec::from_iter(of.0.values().flatten().flat_map(|it| [it.fewest, it.most]));
         self.0.keys().eq(other.0.keys())
-            && std::iter::zip(counts(self), counts(other)).all(|(own, theirs)| own.is_about(theirs))
+            && std::iter::zip(self.0.values(), other.0.values()).all(|(own, theirs)| {
+                own.0.abs_diff(theirs.0) < STRETCH
+                    && own.1.zip(theirs.1).is_none_or(|(own, theirs)| own.is_like(&theirs))
+            })
     }
 }
 
@@ -87,8 +89,10 @@ pub(crate) struct Pollers {
 impl Pollers {
     pub(crate) fn resume(roster: Roster, now: Instant) -> Self {
         let mut pollers = Self::default();
-        for (poller, expected) in roster.0 {
-            pollers.enrol(poller, now).census = expected.map(|it| Census::resume(it, now));
+        for (poller, (silence, expected)) in roster.0 {
+            let known = pollers.enrol(poller, now);
+            known.last_at = Instant(now.0 - silence.as_micros() as i64);
+            known.census = expected.map(|it| Census::resume(it, now));
         }
         pollers
     }
@@ -131,7 +135,11 @@ impl Pollers {
     }
 
     pub(crate) fn roster(&self, now: Instant) -> Roster {
-        Roster(self.awaited(now).map(|(poller, expected)| (poller.clone(), expected)).collect())
+        Roster(
+            self.awaited(now)
+                .map(|(poller, expected)| (poller.clone(), (now - self.known[poller].last_at, expected)))
+                .collect(),
+        )
     }
 
     /// How many it waits for.
@@ -203,8 +211,13 @@ pub(crate) mod tests {
         }
     }
 
-    /// Whether a poller is missed after some phases. Each has its seconds, and how many posts in each have drops and have none.
     fn is_missed_after(phases: &[(usize, usize, usize)]) -> bool {
+        after_phases(phases) == (false, true)
+    }
+
+    /// Whether the count is complete, and whether rules are held, after some phases. Each has its seconds, and how many posts in
+    /// each have drops and have none.
+    fn after_phases(phases: &[(usize, usize, usize)]) -> (bool, bool) {
         let (mut pollers, mut now) = (Pollers::default(), Instant(0));
         let seconds = phases.iter().flat_map(|&(seconds, full, empty)| vec![(full, empty); seconds]);
         for ((full, empty), (ms, _)) in seconds.zip(turns(1, 2000, 30)) {
@@ -213,17 +226,58 @@ pub(crate) mod tests {
                 pollers.handle_post((Of::Routers, Poller::Unnamed(None)), post < full, now);
             }
         }
-        !pollers.missing(Of::Routers, now).is_empty()
+        (pollers.are_all_heard(Of::Routers, now), !pollers.missing(Of::Routers, now).is_empty())
     }
 
     #[test]
-    fn a_program_that_posts_for_each_router_with_drops_is_not_missed_when_they_end() {
+    fn a_program_that_posts_for_each_router_with_drops_has_a_complete_count_when_they_end() {
         for (routers, seconds) in itertools::iproduct!([2, 3, 8, 30], (1..30).chain([700])) {
             let (idle, flood) = ((55, 0, 1), (seconds, routers, 0));
-            assert!(!is_missed_after(&[flood, idle]), "{flood:?}");
-            assert!(!is_missed_after(&[idle, flood, idle, (55, 1, 0)]), "{flood:?} and a smaller one");
+            assert!(after_phases(&[flood, idle]).0, "{flood:?}");
+            assert!(after_phases(&[idle, flood, idle, (55, 1, 0)]).0, "{flood:?} and a smaller one");
         }
-        assert!(!is_missed_after(&[(20, 0, 1), (30, 3, 0), (30, 2, 0), (30, 1, 0), (55, 0, 1)]));
+        assert!(after_phases(&[(20, 0, 1), (30, 3, 0), (30, 2, 0), (30, 1, 0), (55, 0, 1)]).0);
+        assert!(after_phases(&[(20, 0, 1), (30, 3, 0), (700, 1, 0), (55, 0, 1)]).0);
+    }
+
+    /// One program that posts for each router with drops makes the very same posts.
+    #[test]
+    fn a_poller_that_dies_just_as_the_other_drops_end_holds_rules() {
+        for seconds in 0..10 {
+            assert!(after_phases(&[(30, 2, 0), (seconds, 1, 0), (45, 0, 1)]).1, "{seconds} s before");
+            assert!(!after_phases(&[(30, 2, 0), (seconds, 1, 0), (605, 0, 1)]).1, "{seconds} s before");
+        }
+    }
+
+    #[test]
+    fn posts_that_a_pause_kept_back_are_no_further_pollers() {
+        for resumed_ms in (20_000..45_000).step_by(100) {
+            let mut pollers = Pollers::default();
+            for turn in 0..120 {
+                let ms = if turn < 15 { turn * 1000 } else { (turn * 1000).max(resumed_ms + 5 * turn) };
+                pollers.handle_post((Of::Routers, Poller::Unnamed(None)), turn < 12, Instant(ms * 1000));
+            }
+            assert_eq!(
+                after(&mut pollers, &[Poller::Unnamed(None)], 120..121),
+                (true, false),
+                "{resumed_ms}"
+            );
+        }
+    }
+
+    #[test]
+    fn restarts_neither_renew_nor_shorten_a_dead_pollers_ten_minutes() {
+        for both in pairs() {
+            let mut pollers = Pollers::default();
+            after(&mut pollers, &both, 0..20);
+            for life in [20..220, 0..200] {
+                let end = Instant(life.end * 1_000_000);
+                after(&mut pollers, &both[..1], life);
+                pollers = Pollers::resume(pollers.roster(end), Instant(0));
+            }
+            assert_eq!(after(&mut pollers, &both[..1], 0..185), (false, true), "{both:?}");
+            assert_eq!(after(&mut pollers, &both[..1], 185..210), (false, false), "{both:?}");
+        }
     }
 
     #[test]
