@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwall_model::{NodeName, Plan, Plans, Role};
 use floodwall_wire::Message;
-use floodwall_wire::consensus::{Note, Testimony, Witnessed};
+use floodwall_wire::consensus::{Mark, Note, Testimony};
 use floodwall_wire::link::{FromController, PLAN_IN_FORCE, ToController};
 use floodwall_wire::rules::RuleUpdate;
 
@@ -63,7 +63,7 @@ pub struct Uplink {
     feed: RuleFeed,
     /// How far each controller has said that its disk has come. Never stored: an old copy would be a
     /// false witness.
-    witnessed: BTreeMap<NodeName, Witnessed>,
+    witnessed: BTreeMap<NodeName, Mark>,
     /// `None` only within [`Self::start`].
     plans: Option<Plans>,
     ready: VecDeque<Input>,
@@ -241,7 +241,8 @@ impl Uplink {
 
     fn witness(&mut self, controller: NodeName, Note { id, mark }: Note) {
         if let Some(mark) = mark {
-            self.witnessed.entry(controller.clone()).or_default().take_in(mark);
+            let held = self.witnessed.entry(controller.clone()).or_default();
+            *held = held.join(mark);
         }
         let mark = self.witnessed.get(&controller).copied();
         self.env.net.send(&controller, &Message::Testimony(Testimony { id, mark }));

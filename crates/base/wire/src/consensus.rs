@@ -34,32 +34,16 @@ impl Mark {
     }
 }
 
-/// What a witness holds for one controller.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Witnessed {
-    pub mark: Mark,
-    /// The Raft id of the controller that it has pledged to tell of every later mark.
-    pub pledged_to: Option<u64>,
-}
-
-impl Witnessed {
-    /// Only a new mark ends a pledge, since a note from before the pledge may come late.
-    pub fn take_in(&mut self, news: Self) {
-        let pledged_to = news.pledged_to.or(self.pledged_to.filter(|_| self.mark.covers(news.mark)));
-        *self = Self { mark: self.mark.join(news.mark), pledged_to };
-    }
-}
-
 /// A controller gives a witness its mark, or with `None` only asks what the witness holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
     pub id: u64,
-    pub mark: Option<Witnessed>,
+    pub mark: Option<Mark>,
 }
 
 /// The join of the marks that the asker has given since the witness started, if it gave any.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Testimony {
     pub id: u64,
-    pub mark: Option<Witnessed>,
+    pub mark: Option<Mark>,
 }

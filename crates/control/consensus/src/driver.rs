@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use floodwall_model::{Lineage, NodeName};
 use floodwall_node::DiskError;
-use floodwall_wire::consensus::{Mark, Position, Witnessed};
+use floodwall_wire::consensus::{Mark, Position};
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, StreamExt};
@@ -106,7 +106,7 @@ impl<M: Machine> Drop for Vacate<M> {
 
 enum Answer {
     Account { account: Account, leads: bool },
-    Testimony(Witnessed),
+    Testimony(Mark),
 }
 
 /// The questions that a starting member has out, one to a node, and the answers so far.
@@ -213,7 +213,7 @@ impl<M: Machine> Consensus<M> {
         {
             return Some(Answer::Account { account, leads: true });
         }
-        match link.call(node, Request::Redeem(self.0.life), ASK_TIMEOUT).await? {
+        match link.call(node, Request::Account, ASK_TIMEOUT).await? {
             Response::Account(account) => Some(Answer::Account { account, leads: false }),
             _ => None,
         }
@@ -330,13 +330,6 @@ impl<M: Machine> Consensus<M> {
     pub(crate) async fn serve(&self, from: NodeName, request: Request) -> Response {
         let response = match (request, self.seat()) {
             (Request::Account, _) => Some(Response::Account(self.account())),
-            (Request::Redeem(life), _) => {
-                let had_pledge = self.holding().handle_redeem(from, life);
-                Some(Response::Account(Account { had_pledge, ..self.account() }))
-            }
-            (Request::Pledge(offer), Some(_)) => {
-                Some(Response::Offer(self.holding().handle_pledge(from, offer)))
-            }
             (Request::Note(_), _) if self.0.store.contents().descent.lineage != self.0.lineage => None,
             (Request::Note(mark), _) => self.0.store.note(from, mark).await.ok().map(|()| Response::Noted),
             (_, None) => None,

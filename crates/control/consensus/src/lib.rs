@@ -19,7 +19,6 @@ mod machine;
 mod member;
 mod network;
 mod outlook;
-mod pledge;
 mod rejoin;
 mod store;
 mod succession;

@@ -7,10 +7,9 @@ use bytes::Bytes;
 use floodwall_model::NodeName;
 use floodwall_node::{Frame, Net};
 use floodwall_wire::Message;
-use floodwall_wire::consensus::{Mark, Note, Witnessed};
+use floodwall_wire::consensus::{Mark, Note};
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 
 use crate::rejoin::Account;
 use crate::types::{LogId, SnapshotMeta, Types, Vote, encode};
@@ -49,10 +48,6 @@ pub(crate) enum Request {
     HandOver(TransferLeaderRequest<Types>),
     /// From the leader: say whether you still wait for its answer to your call with this id.
     Awaits(u64),
-    /// Hold my pledge, if the offer with this number stands.
-    Pledge(Option<u64>),
-    /// Like `Account`, and give up my pledge. Only the life with this number may still use it.
-    Redeem(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,16 +71,12 @@ pub(crate) enum Response {
     /// The request may or may not take effect.
     Interrupted,
     Able(bool),
-    /// The number under which a pledge is held, or would be.
-    Offer(u64),
 }
 
 pub(crate) struct Link {
     pub(crate) net: Net,
     pub(crate) controllers: Calls<Response>,
-    pub(crate) witnesses: Calls<Option<Witnessed>>,
-    /// See [`Witnessed::pledged_to`].
-    pub(crate) pledged_to: watch::Sender<Option<u64>>,
+    pub(crate) witnesses: Calls<Option<Mark>>,
     /// Raft's requests are held back, so that another member is elected.
     pub(crate) gives_way: AtomicBool,
 }
@@ -125,16 +116,7 @@ impl Link {
         to: &NodeName,
         mark: Option<Mark>,
         timeout: Duration,
-    ) -> Option<Option<Witnessed>> {
-        self.witnesses.call(to, timeout, |id| self.send_note(to, id, mark)).await
-    }
-
-    pub(crate) fn send_note(&self, to: &str, id: u64, mark: Option<Mark>) -> bool {
-        let mark = mark.map(|mark| Witnessed { mark, pledged_to: *self.pledged_to.borrow() });
-        self.net.send(to, &Message::Note(Note { id, mark }))
-    }
-
-    pub(crate) fn pledge_holder<'a>(&self, charter: &'a Charter) -> Option<&'a NodeName> {
-        charter.name_of((*self.pledged_to.borrow())?)
+    ) -> Option<Option<Mark>> {
+        self.witnesses.call(to, timeout, |id| self.net.send(to, &Message::Note(Note { id, mark }))).await
     }
 }

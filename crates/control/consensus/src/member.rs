@@ -7,7 +7,7 @@ use std::time::Duration;
 use floodwall_model::{Lineage, NodeName, Role};
 use floodwall_node::{Disk, DiskError, Env, Event};
 use floodwall_wire::Message;
-use floodwall_wire::consensus::{Mark, Position};
+use floodwall_wire::consensus::{Mark, Note, Position};
 use futures_util::future::BoxFuture;
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
@@ -20,7 +20,6 @@ use crate::descent::Backup;
 use crate::driver::{self, Seat, Stopped};
 use crate::link::{Link, Packet, Request, Response};
 use crate::outlook::Outlook;
-use crate::pledge::Holding;
 use crate::rejoin::{Account, AdmissionSource};
 use crate::store::{Store, command_bytes};
 use crate::types::{LEADER_SILENCE, LeaderId, Runtime, encode};
@@ -93,11 +92,6 @@ pub(crate) struct Shared<M: Machine> {
     pub(crate) obstacle: watch::Sender<Option<Trouble>>,
     /// See [`crate::turns`].
     pub(crate) turns: Mutex<()>,
-    /// Drawn at random for this process.
-    pub(crate) life: u64,
-    /// The offer under which it has given a pledge. Whoever gives or takes back a pledge holds this lock.
-    pub(crate) given: Mutex<Option<u64>>,
-    holding: std::sync::Mutex<Holding>,
     requests: mpsc::Sender<(NodeName, u64, Request)>,
 }
 
@@ -115,11 +109,9 @@ impl<M: Machine> Consensus<M> {
     ) -> Result<(Self, BoxFuture<'static, Stopped>), DiskError> {
         let (store, writer) = Store::open(env.disk.clone()).await?;
         let (requests, waiting) = mpsc::channel(WAITING_REQUESTS);
-        let life = env.rng.random();
         let link = Link {
             net: env.net.clone(),
-            controllers: Calls::new(life),
-            pledged_to: watch::Sender::default(),
+            controllers: Calls::new(env.rng.random()),
             witnesses: Calls::new(env.rng.random()),
             gives_way: AtomicBool::new(false),
         };
@@ -141,9 +133,6 @@ impl<M: Machine> Consensus<M> {
             once_had: watch::Sender::default(),
             obstacle: watch::Sender::default(),
             turns: Mutex::default(),
-            life,
-            given: Mutex::default(),
-            holding: Holding::new(life).into(),
             requests,
         }));
         let run = Runtime::scope(env.rng.random(), driver::run(member.clone(), writer, waiting));
@@ -153,14 +142,11 @@ impl<M: Machine> Consensus<M> {
     /// Takes what concerns consensus from a network event. It never waits.
     pub fn handle_event(&self, event: &Event) {
         let link = &self.0.link;
-        if let Event::Message(peer, Message::Consensus(_)) = event {
-            self.holding().handle_heard(&peer.name);
-        }
         match event {
             Event::Up(peer) if peer.role == Role::Aggregator => {
                 // It may have restarted, and can testify again once it has a current mark.
                 if let mark @ Some(_) = *self.0.owed.borrow() {
-                    link.send_note(&peer.name, 0, mark);
+                    link.net.send(&peer.name, &Message::Note(Note { id: 0, mark }));
                 }
             }
             Event::Down(peer) => {
@@ -313,10 +299,6 @@ impl<M: Machine> Consensus<M> {
         }
     }
 
-    pub(crate) fn holding(&self) -> std::sync::MutexGuard<'_, Holding> {
-        self.0.holding.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
-    }
-
     pub(crate) fn seat(&self) -> Option<Arc<Seat<M>>> {
         self.0.seat.borrow().clone()
     }
@@ -330,7 +312,6 @@ impl<M: Machine> Consensus<M> {
             backup: None,
             earlier: contents.descent.before(self.0.lineage),
             is_founding: false,
-            had_pledge: false,
             once_had: *self.0.once_had.borrow(),
             mark: Mark::default(),
             noted: if is_own { contents.noted.clone() } else { Default::default() },

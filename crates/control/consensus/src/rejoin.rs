@@ -28,7 +28,6 @@
 //!    majority, therefore include one that holds the latest mark. If the disk covers all that they hold, it
 //!    is its own floor. Replicas hold marks in memory only, so they have no old copy to be fooled by: one
 //!    that restarted says that it does not know, and is not counted, until it is given a current mark.
-//!    The holder of a [pledge](crate::pledge) has the latest mark by itself.
 //!
 //! The third is the best. A member must have its floor witnessed, and one that dies before its log has reached a floor
 //! from the others passes for an old copy in its next life.
@@ -40,11 +39,11 @@
 //! declare. So where most members are empty they wait for that, unless their witnesses show that the log which is left has
 //! all that they had. Source 2 also needs the monotonic clocks of five members to run within a factor of two of each other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwall_model::{Lineage, NodeName};
-use floodwall_wire::consensus::{Mark, Position, Witnessed};
+use floodwall_wire::consensus::{Mark, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::descent::Backup;
@@ -72,8 +71,6 @@ pub(crate) struct Account {
     pub(crate) is_founding: bool,
     /// Where its log ended in its former lives, at the latest, if its witnesses can tell.
     pub(crate) once_had: Option<Position>,
-    /// It had the asker's pledge, so it has noted every mark of the asker's former lives.
-    pub(crate) had_pledge: bool,
     pub(crate) mark: Mark,
     /// The marks that it has witnessed for other controllers.
     pub(crate) noted: BTreeMap<NodeName, Mark>,
@@ -107,14 +104,11 @@ pub(crate) struct Rejoin {
     accounts: BTreeMap<NodeName, Account>,
     leader: Option<NodeName>,
     testimonies: BTreeMap<NodeName, Mark>,
-    /// The controllers that may hold a pledge of a former life, by the witnesses' word.
-    holders: BTreeSet<u64>,
 }
 
 impl Rejoin {
     pub(crate) fn new(me: NodeName, restored_from: Option<NodeName>, own: Account) -> Self {
-        let (accounts, testimonies, holders) = Default::default();
-        Self { me, restored_from, own, accounts, leader: None, testimonies, holders }
+        Self { me, restored_from, own, accounts: BTreeMap::new(), leader: None, testimonies: BTreeMap::new() }
     }
 
     /// `leads`: it confirmed its leadership for a request made [long enough](wait_before_asking_a_leader) after the start.
@@ -124,8 +118,7 @@ impl Rejoin {
         self.own.once_had = self.once_had();
     }
 
-    pub(crate) fn handle_testimony(&mut self, from: NodeName, Witnessed { mark, pledged_to }: Witnessed) {
-        self.holders.extend(pledged_to);
+    pub(crate) fn handle_testimony(&mut self, from: NodeName, mark: Mark) {
         self.testimonies.insert(from, mark);
         self.own.once_had = self.once_had();
     }
@@ -231,12 +224,8 @@ impl Rejoin {
     fn forgot_nothing(&self) -> bool {
         let charter = self.charter();
         let noted = self.heard().filter_map(|(_, account)| account.noted.get(&self.me));
-        let is_heard = |id: &u64| charter.name_of(*id).is_some_and(|it| self.accounts.contains_key(it));
-        let are_enough =
-            charter.majorities(|witness| self.testimonies.contains_key(witness)).all(|most| most);
         self.own.chartered
-            && (self.heard().any(|(_, account)| account.had_pledge)
-                || (are_enough && self.holders.iter().all(is_heard)))
+            && charter.majorities(|witness| self.testimonies.contains_key(witness)).all(|most| most)
             && self.heard().filter(|(_, account)| account.chartered).count() >= charter.voters.len() / 2
             && noted.chain(self.testimonies.values()).all(|mark| self.own.mark.covers(*mark))
     }
@@ -280,7 +269,6 @@ mod tests {
             earlier: Vec::new(),
             is_founding: false,
             once_had: None,
-            had_pledge: false,
             mark,
             noted: BTreeMap::new(),
         }
@@ -294,7 +282,6 @@ mod tests {
     fn beside_dead_c(own: Account, witnesses: &[&str], held: Mark) -> Rejoin {
         let mut rejoin = Rejoin::new("a".into(), None, own);
         rejoin.handle_account("b".into(), account(mark(1, 3)), false);
-        let held = Witnessed { mark: held, pledged_to: None };
         witnesses.iter().for_each(|witness| rejoin.handle_testimony((*witness).into(), held));
         rejoin
     }

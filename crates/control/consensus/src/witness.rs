@@ -22,53 +22,34 @@ const HEAD_START: Duration = Duration::from_millis(150);
 
 /// Returns once `mark` is witnessed, however long that takes.
 pub(crate) async fn attest(link: &Link, charter: &Charter, me: &str, mark: Mark) {
-    let by_the_holder = async {
-        while let Some(holder) = link.pledge_holder(charter)
-            && !tell_controller(link, holder, mark).await
-        {
-            sleep(RETRY_AFTER).await;
-        }
-    };
-    futures_util::future::join(tell_enough(link, charter, me, mark), by_the_holder).await;
-}
-
-pub(crate) async fn tell_a_panel(link: &Link, charter: &Charter, mark: Mark) {
-    until(
+    let by_a_panel = until(
         charter.witnesses(),
         |witness| async move { link.note(witness, Some(mark), TIMEOUT).await.is_some() },
         |holders| charter.majorities(|witness| holders.contains(witness)).any(|most| most),
-    )
-    .await;
-}
-
-pub(crate) async fn tell_controller(link: &Link, other: &NodeName, mark: Mark) -> bool {
-    matches!(link.call(other, Request::Note(mark), TIMEOUT).await, Some(Response::Noted))
-}
-
-async fn tell_enough(link: &Link, charter: &Charter, me: &str, mark: Mark) {
+    );
     let by_the_controllers = async {
         if reaches_a_panel(link, charter) {
             sleep(HEAD_START).await;
         }
         until(
             charter.others(me),
-            |other| tell_controller(link, other, mark),
+            |other| async move {
+                matches!(link.call(other, Request::Note(mark), TIMEOUT).await, Some(Response::Noted))
+            },
             |holders| charter.others(me).all(|other| holders.contains(other)),
         )
         .await;
     };
     tokio::select! {
         biased;
-        () = tell_a_panel(link, charter, mark) => {}
+        () = by_a_panel => {}
         () = by_the_controllers => {}
     }
 }
 
 /// Whether enough nodes are connected to witness a mark, however slow they may be.
 pub(crate) fn is_in_reach(link: &Link, charter: &Charter, me: &str) -> bool {
-    let is_connected = |other: &NodeName| link.net.backlog(other).is_some();
-    link.pledge_holder(charter).is_none_or(is_connected)
-        && (reaches_a_panel(link, charter) || charter.others(me).all(is_connected))
+    reaches_a_panel(link, charter) || charter.others(me).all(|other| link.net.backlog(other).is_some())
 }
 
 fn reaches_a_panel(link: &Link, charter: &Charter) -> bool {

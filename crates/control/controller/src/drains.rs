@@ -1,7 +1,7 @@
 //! Planned work: the nodes that an operator has said may stop, and until when.
 //!
 //! A drained node goes on with its job for as long as it runs, and nothing that is counted or blocked depends on a drain. It
-//! keeps the lead elsewhere, lets the other controllers vouch for each other, and tells health, hooks and monitoring what to expect.
+//! only keeps the lead elsewhere, and tells health, hooks and monitoring what to expect.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -71,11 +71,6 @@ impl Handle {
         self.0.state.borrow().drains.clone()
     }
 
-    /// Call it before this controller stops, so that it can rejoin after a reboot although another is away.
-    pub async fn leave_pledge(&self) {
-        self.0.consensus.leave_pledge().await;
-    }
-
     /// Commits a drain that has been found safe `beside` these. It replaces any of the same target.
     /// Returns the nodes and the end that were committed, which for a repeat are the first try's.
     pub async fn begin_drain(
@@ -95,17 +90,8 @@ impl Handle {
     }
 }
 
-pub(crate) async fn follow(handle: &Handle) -> Infallible {
-    let is_drained = |name: &NodeName| handle.drains().until(name, handle.now()).is_some();
-    tokio::select! {
-        biased;
-        never = keep_lead_away(handle) => never,
-        never = handle.0.consensus.keep_pledge(is_drained) => never,
-    }
-}
-
 /// Hands the lead on whenever this controller has it while it is drained. It still campaigns, as no other may be able to win.
-async fn keep_lead_away(handle: &Handle) -> Infallible {
+pub(crate) async fn keep_lead_away(handle: &Handle) -> Infallible {
     let mut states = handle.0.consensus.state();
     loop {
         let is_drained = |drains: &Drains, name: &str| drains.until(name, handle.now()).is_some();

@@ -62,7 +62,7 @@ pub(crate) async fn run(
     let mut ticker = clock.ticker(TICK);
     let mut report = std::pin::pin!(startup::report(&handle, base, texts).fuse());
     let mut nodes_ahead = std::pin::pin!(restore::watch_for_nodes_ahead(&handle));
-    let mut handovers = Box::pin(drains::follow(&handle));
+    let mut handovers = Box::pin(drains::keep_lead_away(&handle));
     let mut dismissals = std::pin::pin!(strangers::dismiss(&handle).fuse());
     loop {
         let may_act = tokio::select! {

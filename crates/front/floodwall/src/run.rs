@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::pin::Pin;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use floodwall_config::{Config, Node};
@@ -16,8 +15,6 @@ use tokio::sync::oneshot;
 
 /// Set to a process id by a launcher whose nodes must not outlive it.
 pub(crate) const PARENT: &str = "FLOODWALL_PARENT";
-/// While a controller is away, a replica stops this much later. Its machine's own controller needs it to witness a pledge.
-const LAST_WITNESSING: Duration = Duration::from_millis(500);
 
 type LastWork = Pin<Box<dyn Future<Output = ()>>>;
 
@@ -78,13 +75,6 @@ async fn serve(config: &Config, node: &Node, on_stop: oneshot::Sender<LastWork>)
 
         Role::Aggregator => {
             serve_http(axum::Router::new()).await?;
-            let (net, all) =
-                (env.net.clone(), config.nodes().filter(|it| it.role == Role::Controller).count());
-            drop(on_stop.send(Box::pin(async move {
-                if net.connected(Role::Controller).len() + 1 == all {
-                    tokio::time::sleep(LAST_WITNESSING).await;
-                }
-            })));
             floodwall_aggregator::run(env).await;
             Ok(())
         }
@@ -114,10 +104,8 @@ async fn serve(config: &Config, node: &Node, on_stop: oneshot::Sender<LastWork>)
             let attacks =
                 floodwall_attacks::start(controller.clone(), floodwall_api::routes::rule::tell, atlas)?;
             attacks.register(&monitor);
-            let (leaving, records) = (controller.clone(), attacks.clone());
-            drop(on_stop.send(Box::pin(async move {
-                tokio::join!(leaving.leave_pledge(), records.save_last());
-            })));
+            let records = attacks.clone();
+            drop(on_stop.send(Box::pin(async move { records.save_last().await })));
             let api = floodwall_api::Api::new(controller.clone(), attacks.clone(), config.clone());
             floodwall_hooks::start(
                 controller,

@@ -8,7 +8,6 @@ use floodwall_fakes::{DiskImage, World, member};
 use floodwall_model::{Customers, Plan, Policy, Role};
 use floodwall_node::{Disk, Uplink};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -32,7 +31,6 @@ pub(crate) struct Cluster {
     pub(crate) members: BTreeMap<&'static str, Consensus<List>>,
     pub(crate) disks: BTreeMap<&'static str, Disk>,
     charter: Charter,
-    drained: watch::Sender<Vec<&'static str>>,
     tasks: BTreeMap<&'static str, JoinSet<()>>,
 }
 
@@ -52,7 +50,6 @@ impl Cluster {
             members: BTreeMap::new(),
             disks: BTreeMap::new(),
             charter,
-            drained: watch::Sender::default(),
             tasks: BTreeMap::new(),
         }
     }
@@ -87,17 +84,11 @@ impl Cluster {
         self.members.insert(name, member.clone());
         self.disks.insert(name, env.disk.clone());
         tasks.spawn(async { panic!("{}", run.await) });
-        let (giver, drained) = (member.clone(), self.drained.subscribe());
-        tasks.spawn(async move { match giver.keep_pledge(|it| drained.borrow().contains(&&**it)).await {} });
         tasks.spawn(async move {
             loop {
                 member.handle_event(&env.inbox.recv().await);
             }
         });
-    }
-
-    pub(crate) fn drain(&self, name: &'static str) {
-        self.drained.send_modify(|all| all.push(name));
     }
 
     pub(crate) fn kill(&mut self, name: &str) {

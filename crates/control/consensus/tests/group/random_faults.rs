@@ -90,13 +90,11 @@ impl Run {
     }
 }
 
-/// With `all_drained`, any two members give each other pledges whenever they miss the third.
-async fn run(seed: u64, all_drained: bool) -> Vec<u64> {
+async fn run(seed: u64) -> Vec<u64> {
     let mut rng = StdRng::seed_from_u64(seed);
     let cluster = Cluster::new(seed, if seed.is_multiple_of(3) { 5 } else { 3 });
     let delay = Duration::from_millis(*[0, 2, 40].choose(&mut rng).unwrap());
     cluster.world.set_conditions(Conditions { delay, jitter: delay / 2, loss: 0.01 });
-    cluster.controllers.iter().filter(|_| all_drained).for_each(|name| cluster.drain(name));
     let mut run = Run { cluster, rng, copies: Vec::new(), forgetful: BTreeSet::new() };
     run.cluster.start_all().await;
     run.cluster.leader().await;
@@ -135,26 +133,17 @@ async fn run(seed: u64, all_drained: bool) -> Vec<u64> {
     std::mem::take(&mut record.lock().unwrap().longest)
 }
 
-fn simulate(seed: u64, all_drained: bool) -> Vec<u64> {
+fn simulate(seed: u64) -> Vec<u64> {
     println!("seed {seed}");
-    floodwall_fakes::seeded_runtime(seed).start_paused(true).build().unwrap().block_on(run(seed, all_drained))
+    floodwall_fakes::seeded_runtime(seed).start_paused(true).build().unwrap().block_on(run(seed))
 }
 
 #[test]
 fn nothing_acknowledged_is_lost_and_the_group_recovers() {
-    check_seeds(false);
-}
-
-#[test]
-fn pledges_lose_nothing_either() {
-    check_seeds(true);
-}
-
-fn check_seeds(all_drained: bool) {
     let seeds = std::env::var("FLOODWALL_SEEDS").unwrap_or("0..24".into());
     let (first, end) = seeds.split_once("..").expect("FLOODWALL_SEEDS is FIRST..END");
     let seeds = first.parse().unwrap()..end.parse().unwrap();
-    let committed: Vec<usize> = seeds.map(|seed| simulate(seed, all_drained).len()).collect();
+    let committed: Vec<usize> = seeds.map(|seed| simulate(seed).len()).collect();
     let mean = committed.iter().sum::<usize>() / committed.len();
     println!("{mean} writes committed in the mean run");
     assert!(mean > 20, "the faults left too little working for the checks to mean anything");
@@ -164,6 +153,6 @@ fn check_seeds(all_drained: bool) {
 #[cfg(tokio_unstable)]
 fn same_seed_gives_the_same_history() {
     for seed in 6..9 {
-        assert_eq!(simulate(seed, false), simulate(seed, false));
+        assert_eq!(simulate(seed), simulate(seed));
     }
 }
