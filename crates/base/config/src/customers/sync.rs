@@ -40,7 +40,7 @@ pub fn sync_rows(source: &SourceFile, mut owners: Owners, keeps_others: bool) ->
     let kept = Vec::from_iter(others.map(|(prefix, row)| (*prefix, row.customer.clone())));
     owners.by_prefix.extend(kept);
     for (prefix, row) in &file.live {
-        if is_listed_in_pieces(*prefix, &row.customer, &owners) {
+        if is_listed_in_pieces(*prefix, &row.customer, &file, &owners) {
             owners.by_prefix.insert(*prefix, row.customer.clone());
         }
     }
@@ -179,11 +179,20 @@ fn holding<T>(all: &BTreeMap<IpNet, T>, prefix: IpNet) -> Option<(&IpNet, &T)> {
     around(prefix).find_map(|it| all.get_key_value(&it))
 }
 
-/// Whether narrower prefixes give a customer all of its row. The row then stays, with its limits for the whole and its rules.
-fn is_listed_in_pieces(row: IpNet, customer: &str, owners: &Owners) -> bool {
-    let inside = owners.by_prefix.range(row..).take_while(|(prefix, _)| row.contains(*prefix));
-    let pieces = inside.filter(|(_, owner)| *owner == customer).map(|(prefix, _)| *prefix);
-    !owners.by_prefix.contains_key(&row) && IpNet::aggregate(&pieces.collect()) == [row]
+/// Whether narrower prefixes fill a row, and give its customer all of it but other customers' rows. The row then stays, with
+/// its limits for the whole and its rules.
+fn is_listed_in_pieces(row: IpNet, customer: &str, file: &Rows, owners: &Owners) -> bool {
+    let pieces = || inside(&owners.by_prefix, row);
+    let own = || pieces().filter(|(_, owner)| *owner == customer).map(|(prefix, _)| *prefix);
+    let holes = inside(&file.live, row).filter(|(_, it)| it.customer != customer).map(|(prefix, _)| *prefix);
+    !owners.by_prefix.contains_key(&row)
+        && own().next().is_some()
+        && IpNet::aggregate(&pieces().map(|(prefix, _)| *prefix).collect()) == [row]
+        && IpNet::aggregate(&own().chain(holes).collect()) == [row]
+}
+
+fn inside<T>(all: &BTreeMap<IpNet, T>, outer: IpNet) -> impl Iterator<Item = (&IpNet, &T)> {
+    all.range(outer..).take_while(move |(prefix, _)| outer.contains(*prefix))
 }
 
 fn is_total(heading: &str) -> bool {

@@ -36,6 +36,16 @@ fn a_list_that_gives_no_address_another_owner_changes_no_byte() {
 }
 
 #[test]
+fn a_row_that_is_split_around_another_customers_stays_unless_it_loses_an_address() {
+    let file = "customer,prefix\nbolt,10.1.0.0/22\nacme,10.1.3.0/24\n";
+    let list = "bolt,10.1.0.0/24\nbolt,10.1.1.0/24\nbolt,10.1.2.0/24\nacme,10.1.3.0/24\n";
+    assert_eq!(sync(file, list).text, file);
+    for changed in [list.replace("bolt,10.1.2", "acme,10.1.2"), list.replace("3.0/24", "3.0/25")] {
+        assert!(!sync(file, &changed).text.contains("/22"), "{changed}");
+    }
+}
+
+#[test]
 fn rows_that_leave_the_list_come_back_with_their_limits_and_notes() {
     let without = sync(FILE, "acme,10.9.0.0/24\nbolt,10.1.0.0/23\n").text;
     let rows = parse_customers(&source(&without), &LimitTable::default()).unwrap();
