@@ -35,8 +35,23 @@ The twin needs the second machine to be free to deal with the third. These ways 
 | Inode numbers, or a file beside the data folder. | Not built. A snapshot of the whole disk brings them back too. |
 | A farewell to the first controller, with the last mark. | Not built. A life in between could commit with the third machine, and the first would not know. |
 | A pledge to tell the first of every mark, whenever the third is away. | Not built. Commits would stall each time that a cut moves from the third machine to the first. |
-| That pledge, while the third is drained and away, or at an orderly stop beside a missing controller and witness. | Taken. The witnesses hold it too, so it binds a later life on any disk. `crates/control/consensus/src/pledge.rs` has the argument. |
-
-A pledge costs one more sync for each commit. While a controller is away, a replica stops half a second later, so that it can witness one. If the holder dies just as the third returns, commits wait for the holder. Five controllers give no pledges.
+| That pledge, while the third is drained and away, or at an orderly stop beside a missing controller and witness. | Built, and [undone](#pledges-which-were-undone). |
 
 A minute that ends during a reboot still waits for the third machine, however the second stopped. The second may have started meanwhile on an older copy of its disk, saved that minute with the third while both were cut off, and then gone back to the newer copy. Two replicas must save a minute with no controller, so nothing could tell that life of a pledge. `a_pledge_never_lets_a_minute_be_saved_twice` and `a_minute_that_waits_for_a_dead_replica` hold the safe side.
+
+## Pledges, which were undone
+
+The second controller pledged that none of its marks would count until the first had noted it, so the first could vouch for its disk after a reboot. The witnesses held the pledge too, so it bound every later life. It cost one more sync for each commit, lost nothing under random faults, and let a machine rejoin beside a drained one.
+
+Only the holder could release a pledge. The wrong guess was that this mattered only if the holder died just as the third returned. In fact a death at any time in a drain [stopped commits](bugs/pledge-stopped-commits.md), and bringing the drained controller back did not help. Without pledges, that commits within a second.
+
+No timer or vote can release a pledge safely, because the second and third machines see the same in these two cases.
+
+| what happened to the first machine | the right answer under a pledge |
+| --- | --- |
+| It died. | The other two must commit, since their disks and replicas are intact. |
+| It was cut off, and will later vouch for the second on a copy of its disk from before. | They must wait, or what they commit is lost. |
+
+So a pledge mends a reboot only by breaking a promised case. Without one, the operator can end either wait by starting the drained machine.
+
+The twin above covers a reboot beside a machine that has fallen silent, drained or not, and however the second stopped. It does not cover a third machine that is known to have stopped with its replica, since that one cannot rejoin unseen by the first. A design that uses this may exist, so that case is a known issue.

@@ -483,7 +483,9 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A restart could drop a hook that another folder had added](start-dropped-a-hook.md)
 - [A list that only split a prefix ended an operator's rule](split-list-ended-a-rule.md)
 - [Retiring a collector left its router unheard](retirement-left-a-router-unheard.md)
-- [A machine that rebooted beside a missing one never rejoined](reboot-beside-a-missing-machine.md)
+- [A machine that reboots beside a drained one does not rejoin (open)](reboot-beside-a-missing-machine.md)
+- [A controller's pledge stopped commits when its holder died](pledge-stopped-commits.md)
+- [A drain or a retirement trusts a copy with no IPv6 (open)](drain-trusts-a-copy-without-ipv6.md)
 
 ## Damaged and full disks
 

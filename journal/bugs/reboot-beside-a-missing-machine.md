@@ -1,4 +1,4 @@
-# A machine that rebooted beside a missing one never rejoined
+# A machine that reboots beside a drained one does not rejoin (open)
 
 **Found by** an independent, model-run test of the operator's tools.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A controller's disk is proved current by two replicas' memory, and one of those had rebooted with it.
 
-**Fix.** The two controllers [pledge beforehand](../changes-once.md#a-machine-that-reboots-beside-a-dead-one) to tell each other of every mark. A crash beside a machine that is not drained has a twin, and still waits.
+**Fix.** There is none. Pledges between the two controllers mended it, but caused a worse bug and [were undone](../changes-once.md#pledges-which-were-undone).
 
-**Test.** `a_machine_that_reboots_beside_a_drained_one`, `a_machine_that_stops_in_good_order` and `pledges_lose_nothing_either` in `crates/control/consensus`, and `regressions/ops/rebooted_machine_never_rejoins.py`.
+**Test.** `regressions/ops/rebooted_machine_never_rejoins.py` is expected to fail.

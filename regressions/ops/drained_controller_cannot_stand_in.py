@@ -10,7 +10,7 @@ import signal
 import time
 
 from load_rig import Traffic, record
-from ops_rig import CONTROL, HOSTS, Cluster, judge, say, until, machines
+from ops_rig import CONTROL, HOSTS, Cluster, judge, machines, say, until
 
 
 def main():
