@@ -1,6 +1,6 @@
 # Where the documents of 0.6.0 disagreed
 
-A model-run reading of 0.6.0 found 71 places where the manual, the brief and the operator's interface disagreed. This table has 69 of them. Each was compared with the present manual, the [known issues](../README.md#known-issues) and the journal, but not with the code.
+A model-run reading of 0.6.0 found 71 places where the manual, the brief and the operator's interface disagreed. Each was compared with the present manual, the [known issues](../README.md#known-issues) and the journal, but not with the code.
 
 | matter | how it stands |
 | --- | --- |
@@ -63,13 +63,15 @@ A model-run reading of 0.6.0 found 71 places where the manual, the brief and the
 | Covers and diversions take innocent traffic | It is a stated part of the design. |
 | The assumptions on disks, clocks and paths | It is a stated part of the design. |
 | Export can be forged, though metrics now need a token | It is a stated part of the design. |
-| Flow caches cannot meet 3 s, and their load is unmeasured | It is not settled. |
-| Complete windows are low after unseen loss | It is not settled. |
+| Flow caches cannot meet 3 s, and their load is unmeasured | It is open, and in the known issues. |
+| Complete windows are low after unseen loss | It is open, and in the known issues. |
 | The stale banner's limit is not given as 5 s | It is not settled. |
-| Blackholes and returning sessions drop trusted sources | It is not settled. |
+| Blackholes and returning sessions drop trusted sources | [Earlier readings](known-issues-since-0.5.0.md) accepted the FlowSpec gap as unavoidable. |
 | An upgrade from before 0.6.0 can open parts of rules | It is not settled. |
 | A backlog is judged evenly, or by slack | It is not settled. |
 | A long flow is shortened only if 3 s over its timeout | It is not settled. |
 | Outbound alerts have no sources or whole curve | It is not settled. |
-| A full edge withdraws before it widens | It is not settled. |
+| A full edge withdraws before it widens | [Earlier readings](known-issues-since-0.5.0.md) accepted the FlowSpec gap as unavoidable. |
 | What five controllers wait for | It is not settled. |
+| A total's first rules are too few | [An earlier reading](known-issues-since-0.5.0.md#a-fourth-reading) found it within what chance allows. |
+| What needs no token | Metrics now need one from other machines. The OpenAPI document needs none, as the manual says. |
