@@ -8,7 +8,7 @@ had 0.75 times a limit cross it in about one run in 19, and a wrong complete win
 The aim was that a block rests only on what holds wherever each sample was taken, and that a window is complete only if no such placement changes it.
 No datagram [proves a queue empty](unknown-queues.md), so that aim needs a bound on the queue, and every attempt below is a choice of bound.
 
-## Pauses that add up (kept)
+## Pauses that add up (undone)
 
 A pause of under 380 ms was no stop, and after two of them they were the agent's rhythm. What it owed was then forgotten.
 
@@ -27,7 +27,7 @@ Once it begins to repay, all that it owes becomes one stop. After a minute the p
 
 In five of the ten, the agent sends about ten samples between pauses, as thinned traffic does. The others nearly keep up, and were not traced. On 1,000 new seeds from 5,000, failures fell from 414 to 8, with 6 blocks.
 
-## Belief after a drain
+## Belief after a drain (undone)
 
 These are seeds 200,000 to 200,399 of `worlds::table`, for each of the two kinds of starved agent. Floods are those in or near the stall, and few of them are owed a block.
 
@@ -36,16 +36,30 @@ These are seeds 200,000 to 200,399 of `worlds::table`, for each of the two kinds
 | before | 44 | 64 | 190 | 549 | 71% |
 | No belief, and no complete window, until the slowest drain is over | 7 | 21 | 246 | 603 | 49% |
 | Always the slowest drain's backlog as caution | 27 | 63 | 198 | 573 | 70% |
-| **That caution, unless the backlog came quickly or none came (kept)** | **30** | **63** | **195** | **562** | **70%** |
+| **That caution, unless the backlog came quickly or none came (chosen)** | **30** | **63** | **195** | **562** | **70%** |
 | That caution always, and partial windows meanwhile | 27 | 45 | 196 | 573 | 65% |
 | Partial windows only while a backlog that has shown is unpaid | 30 | 51 | 194 | 562 | 68% |
 
 The first attempt is the aim itself. It missed far more floods around a plain stall behind slow turns (122 of 400, against 73 without it), and still left 21 wrong windows, since a backlog can grow with no silence.
-With the caution always on, 214 of 400 bursts were missed around a plain stall, against 151. The kept rule misses 154.
+With the caution always on, 214 of 400 bursts were missed around a plain stall, against 151. The chosen rule misses 154.
 **Every attempt at the windows failed.** Each left a third or more of them wrong. Those that were run against the tests of completeness made undisturbed windows partial, the last in 1 of 400 mixes.
 
 On new seeds, 300,000 to 300,399, crossings fell from 42 to 33, and those with no excuse from 7 to 6. Wrong windows stayed at 52. Missed floods stayed at 223, and missed bursts rose from 552 to 563.
-Of 1,000 lasting floods in disturbed sFlow mixes, 5 were late against 4. Seed 130,000,191 is late by 0.4 s since this change.
+Of 1,000 lasting floods in disturbed sFlow mixes, 5 were late against 4. Seed 130,000,191 was late by 0.4 s with this change.
+
+## Why both were undone
+
+Neither rule had been measured against a faultless agent whose traffic comes in dense pulses with a lower mean. An independent, model-run test did that on real processes, with pulses of 30 ms that were 200 or 500 ms apart.
+The pulses passed for an interrupted drain, and the next flood for the repayment of its debt.
+
+| behind a faultless agent | with both rules | with neither |
+| --- | --- | --- |
+| short floods missed after 8 s of pulses, of 24 | 9 | 0 |
+| longest time to block twice a limit after 30 s of pulses | 26.8 s | 0.6 s |
+
+Those floods are owed a block in plain use, while the false block needs a starved agent. Letting counters clear the debt was not tried, since an agent without counters missed 14 of the 24.
+The caution after a drain also follows any short silence whose samples never come, as after such pulses. It was removed with the first rule, and its own share of the misses was not measured.
+The figures for no rule above therefore hold again. `routers/pulses_hide_an_agents_next_flood` guards any further attempt.
 
 ## A frozen uptime as a path drains (kept)
 

@@ -66,3 +66,14 @@ Two of the four late ones were second vectors at twice the limit, whose proof ca
 Behind routers that do not export their drops, a rule that began coarse now stays so. The limit comes before the service there.
 
 A flood that changes between its last samples and a narrowing still passes until it is followed. Only never narrowing would prevent that, and every rule of a storm would then keep its whole protocols.
+
+## Storms
+
+An independent, model-run test flooded 1,000 to 1,500 hosts at once, each with a QUIC service. Every flood was stopped. These services were still dropped 15 s later, in single runs on a busy machine.
+
+| drops | hosts | narrowed only in sight of the flood | before that rule |
+| --- | --- | --- | --- |
+| exported | 1,000; 1,200; 1,200 | 43; 0; 44 | 0; 0; 0 |
+| hidden | 1,000; 1,000; 1,500; 1,500 | 30; 172; 1,434; 571 | 53; 50; 475; 290 |
+
+The two programs differed in more than that rule, and the cause with exported drops was not traced. The rule stays, since narrowing without it let stopped floods through.

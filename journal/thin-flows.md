@@ -24,3 +24,12 @@ It is less above nine packets, and is rounded up to one of nine values, since al
 
 A weak flood in such flows needs a longer span, by a quarter to a half of a flow's length. All 27 staged floods at 1.25 to 2 times a limit are still blocked as their records arrive. The cost in processor time was not measured.
 Windows still spread such flows evenly, and so swing around the true rate.
+
+## What remains
+
+An independent, model-run test showed two faults on real processes.
+
+The longer span may need the router's next cut. In flows of 10 s and eight packets, 1.2 to 1.3 times a limit was blocked 10 s late, and 1.15 times 20 s late. Such floods of only 10 s were missed. Without the caution each took 0.2 s at most, as 1.5 times still does.
+The caution stays, since without it a real probe with no fault got an innocent host blocked in 10 of 17 runs. Sparing flows that fill their whole timeout would mend the script, but random arrivals seldom make such flows, so that was not tried.
+
+The caution was fitted to random arrivals. Senders that take turns, with two packets in each cut, heap up to twice the true rate. Five of six such hosts at 0.85 or 0.89 times were blocked. More caution would delay more floods.

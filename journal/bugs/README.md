@@ -65,6 +65,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Behind pmacct, one small flood in twenty was missed](uneven-sflow-turns-hid-small-floods.md)
 - [A steady sFlow timer's windows were partial when its traffic varied](varying-sflow-was-partial.md)
 - [An agent's many short pauses got half of a limit blocked](short-pauses-add-up.md)
+- [Pulsing traffic hid an sFlow agent's next floods](pulses-hid-floods.md)
 - [A frozen uptime beside a draining path got 0.75 times a limit blocked](frozen-uptime-as-a-path-drains.md)
 
 ## Decoding and sampling rates

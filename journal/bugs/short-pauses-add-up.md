@@ -6,6 +6,6 @@
 
 **Cause.** The pauses became the agent's rhythm, and the samples that it owed were forgotten.
 
-**Fix.** Pauses that interrupt a drain [add up to one stop](../hidden-backlogs.md).
+**Fix.** There is none yet. Adding the pauses up to one stop hid floods behind faultless agents, and [was undone](../hidden-backlogs.md#why-both-were-undone).
 
-**Test.** `a_backlog_from_many_short_pauses_blocks_nobody_and_is_in_no_complete_window`, and `exports/starved_agent_blocks_a_steady_host`.
+**Test.** `known_issue_a_backlog_from_many_short_pauses_blocks_nobody_and_is_in_no_complete_window`, and `exports/starved_agent_blocks_a_steady_host`.

@@ -6,6 +6,6 @@
 
 **Cause.** Spreading a flow moves its first and last packets inwards, so flows that are cut together heap up.
 
-**Fix.** Such flows get [caution](../thin-flows.md).
+**Fix.** Such flows get [caution](../thin-flows.md). Regular flows of two packets remain a known issue.
 
 **Test.** `under_nine_tenths_of_a_limit_in_thin_flows_is_not_blocked`, and `exports/thin_flows_block_an_innocent_host`.

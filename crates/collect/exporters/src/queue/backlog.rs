@@ -71,12 +71,6 @@ impl Backlog {
         self.shown_at = self.shown_at.max(Some(sent));
     }
 
-    /// Silences have added up to so long, with a drain between them.
-    pub(super) fn note_debt(&mut self, length: Ms, sent: Ms) {
-        self.silent = self.silent.max(length);
-        self.show(sent);
-    }
-
     pub(super) fn has_shown(&self) -> bool {
         self.shown_at.is_some()
     }

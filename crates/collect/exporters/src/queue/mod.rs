@@ -137,8 +137,6 @@ pub(crate) struct Queue {
     gaps: [Ms; 8],
     usual_gap: Ms,
     usual_pause: Usual,
-    /// About the most samples that a turn has had lately, outside a stall.
-    usual_turn: f32,
     samples: Rate,
     /// The same over so long that a short flood hardly lifts it.
     lasting_pace: f32,
@@ -179,7 +177,6 @@ impl Queue {
             sampled_at: LONG_AGO,
             gaps: [0; 8],
             usual_gap: 0,
-            usual_turn: 0.0,
             samples: Rate::default(),
             lasting_pace: 0.0,
             latest: (0.0, 1.0),
@@ -267,12 +264,6 @@ impl Queue {
             }
         }
         turn.add(samples, self.now);
-        if let Some(stall) = &mut self.stall
-            && let Some(debt) = stall.take_debt(&turn)
-        {
-            stall.prolong(Span { from: self.now - debt, to: self.now }, debt > QUICK + EXACT);
-            turn.lag = turn.lag.max(debt);
-        }
         self.turn = Some(turn);
 
         // Counters have a timer of their own, so those of an agent with slow turns need not have emptied its queue.
@@ -449,15 +440,11 @@ impl Queue {
         let (behind, gap) = (self.end(ended, sent), self.now - ended.ended);
         let is_late = self.is_late(gap, HOLD) && self.misses(gap - self.usual_gap);
         let [has_paused, has_stopped] = [&mut self.has_paused, &mut self.has_stopped].map(std::mem::take);
-        let waited = Span { from: ended.ended, to: self.now };
-        let is_interrupted =
-            self.stall.as_ref().is_some_and(|stall| stall.is_interrupted_by(waited, self.usual_turn));
-        if has_paused || is_late || is_interrupted {
+        if has_paused || is_late {
             let (began, pace, usual_gap) = ((sent - gap, ended.ended), self.pace(), self.usual_gap);
             let stall =
                 self.stall.get_or_insert_with(|| Stall::new(began, pace, self.lasting_pace, usual_gap));
-            stall.count_pause(waited, is_interrupted, sent);
-            stall.prolong(waited, has_stopped);
+            stall.prolong(Span { from: ended.ended, to: self.now }, has_stopped);
             stall.limit(Span { from: sent - gap, to: sent }, behind, self.has_leapt);
             stall
                 .note_silence(Span { from: sent - gap, to: sent }, (has_paused || has_stopped) && gap > HOLD);
@@ -514,7 +501,6 @@ impl Queue {
             self.samples.observe(if gap > 0 { turn.samples } else { 0.0 }, gap);
             let weight = (gap as f32 / self.now.clamp(1, LASTING) as f32).min(1.0);
             self.lasting_pace += weight * (self.samples.get() - self.lasting_pace);
-            self.usual_turn = turn.samples.max((1.0 - weight) * self.usual_turn);
             return behind;
         };
         // A backlog says nothing of the usual pace, but a stream that stays thin does.
@@ -524,10 +510,7 @@ impl Queue {
         let is_over =
             stall.observe(turn, next_gap, ended_at) || (is_drained && !stall.is_unknown(turn.ended)[0]);
         let lags = self.last.is_some_and(|it| it.is_coarse && it.is_still_late) && stall.is_stop(turn.ended);
-        if is_over
-            && !lags
-            && !stall.is_interrupted_by(Span { from: turn.ended, to: self.now }, self.usual_turn)
-        {
+        if is_over && !lags {
             self.last_misplaced = stall.misplaced(turn.ended).filter(|_| stall.was_silent());
             self.aftermath.follow(stall, behind, self.usual_gap, turn.ended);
             (self.samples, self.stall) = (stall.present_pace(), None);

@@ -12,7 +12,7 @@
 //! - It has come back at its old pace, and has kept that for as long as its missing samples would fill.
 
 use super::backlog::Backlog;
-use super::{CATCH_UP, HABIT, HOLD, LULL, MISSED, QUICK, RECURRING, SLOWEST, Turn, USUAL};
+use super::{CATCH_UP, HABIT, HOLD, LULL, QUICK, SLOWEST, Turn, USUAL};
 use crate::clock::{EXACT, STEADY};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::usual::Rate;
@@ -31,8 +31,6 @@ const LONGEST_UNKNOWN: Ms = 10 * SECOND;
 const STEP_DOUBT: Ms = 4_500;
 /// Behind slower turns, no flood is promised a block that caution could cost.
 const PROMISED: Ms = 400;
-/// Pauses that have gone on for this long are the agent's rhythm, whatever it owes. No slack could reach much further back.
-const LONGEST_DEBT: Ms = 60 * SECOND;
 /// About the samples of a full datagram.
 const DATAGRAM: f32 = 6.0;
 
@@ -105,9 +103,6 @@ pub(super) struct Stall {
     least_idle: Ms,
     /// How many of its last turns have each followed a silence.
     pub(super) silences: u32,
-    /// When the last of them began, and how many more have lately interrupted a drain than have not.
-    paused_at: Ms,
-    interruptions: u32,
     pub(super) backlog: Backlog,
 }
 
@@ -135,8 +130,6 @@ impl Stall {
             idle: Tally::default(),
             least_idle: HOLD,
             silences: 0,
-            paused_at: began.1,
-            interruptions: 0,
             backlog: Backlog::new(began.0, pace, usual_gap),
         }
     }
@@ -190,43 +183,6 @@ impl Stall {
             self.unsettle(silence.to);
         }
         self.backlog.note_silence(silence, is_total);
-    }
-
-    /// Whether a gap has interrupted the drain of an agent that used to send at once, in turns of up to `usual_turn`
-    /// samples. Such pauses are no rhythm, however they recur. Traffic that has only thinned makes no turn larger.
-    pub(super) fn is_interrupted_by(&self, gap: Span, usual_turn: f32) -> bool {
-        let ran = gap.from - self.resumed_at + self.usual_gap;
-        (1..=EXACT).contains(&self.usual_gap)
-            && gap.to - gap.from > self.usual_gap + LULL
-            && gap.to - self.began.1 < LONGEST_DEBT
-            && self.short > DATAGRAM
-            && self.resumed.samples > MISSED.max(USUAL.1 * usual_turn.max(self.pace * ran as f32))
-    }
-
-    /// Takes each silence, which ended with what was `sent`.
-    pub(super) fn count_pause(&mut self, gap: Span, has_interrupted: bool, sent: Ms) {
-        let count = self.interruptions.saturating_add_signed(if has_interrupted { 1 } else { -1 });
-        (self.interruptions, self.paused_at) = (count.min(2 * RECURRING), gap.from);
-        if has_interrupted && self.is_rationed() {
-            self.backlog.note_debt(self.owed() + gap.to - gap.from, sent);
-        }
-    }
-
-    /// Chance can pass for one interruption.
-    fn is_rationed(&self) -> bool {
-        self.interruptions > 1
-    }
-
-    /// The length of the stop that its pauses have added up to, once a turn begins to repay them. Until then its samples
-    /// are no more crowded than they were taken, and may prove a flood.
-    pub(super) fn take_debt(&mut self, turn: &Turn) -> Option<Ms> {
-        let due = self.pace * (turn.ended - self.paused_at) as f32;
-        (self.is_rationed() && self.resumed.samples + turn.samples > USUAL.0 * due && self.owed() > 0).then(
-            || {
-                self.interruptions = 1;
-                self.owed() + turn.gap
-            },
-        )
     }
 
     /// Whether a turn shows a drain just after a silence that found the agent behind already. Traffic that falls and
@@ -421,16 +377,10 @@ impl Aftermath {
         if behind == 0 && stall.was_silent() && usual_gap <= STEADY {
             self.drained_by = now + stall.ran / 8;
         }
-        // Other traffic that rises and falls can pass for a drain by degrees, and for its end.
-        let may_still_drain = stall.ends_by == Ms::MAX
-            && match stall.is_made_up() {
-                true => stall.calm_pace <= 2.0 * stall.pace,
-                false => stall.backlog.has_shown() || !stall.is_stop(now),
-            };
         let is_unpaid = usual_gap > STEADY && !stall.is_made_up() && !stall.is_stop(now);
         let has_only_kept_pace =
             stall.is_stop(now) && stall.ends_by == Ms::MAX && stall.calm_pace <= 2.0 * stall.pace;
-        let lasts = if stall.was_silent() && (usual_gap > PROMISED || is_unpaid || may_still_drain) {
+        let lasts = if stall.was_silent() && (usual_gap > PROMISED || is_unpaid) {
             (SLOWEST * behind).min(2 * LONGEST_UNKNOWN)
         } else if stall.is_still_fast() || has_only_kept_pace {
             SECOND.max(stall.unknown_until[1] - now)

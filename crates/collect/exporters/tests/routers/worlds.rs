@@ -147,7 +147,7 @@ impl Trial {
             if self.trouble == Trouble::Starve { Twin::evidence } else { Twin::evidence_after_counters };
         let owed_at = twin(rig).and_then(|twin| blocked_at(owed(&twin), worth));
         let is_twins = owed_at
-            .is_some_and(|owed| blocked_at(evidence(rig), worth).is_none_or(|at| owed <= at))
+            .is_some_and(|owed| owed <= blocked_at(evidence(rig), worth).unwrap_or(at + 1_000))
             || is_owed(&rig.routers[0].sent, self.world.timer, at, worth);
         self.wrongs.push((if is_twins { Wrong::TwinBlocked } else { wrong }, at));
     }
@@ -264,6 +264,17 @@ fn known_issue_slow_turns_leave_complete_windows_right() {
 #[should_panic(expected = "2 failed")]
 fn known_issue_a_hidden_backlog_is_in_no_complete_window() {
     for_each_seed([90_004_049, 90_007_256].into_iter(), check_in_any_trouble);
+}
+
+#[test]
+fn an_even_drain_that_does_not_show_blocks_nobody() {
+    for_each_seed([90_004_049, 90_007_256].into_iter(), |dice| {
+        let (kind, trouble) = (dice.pick(&KINDS), dice.pick(&TROUBLES));
+        let mut trial = Trial::run(dice, kind, trouble);
+        assert!(trial.wrongs.iter().all(|(wrong, _)| *wrong != Wrong::TwinBlocked));
+        trial.wrongs.retain(|(wrong, _)| *wrong != Wrong::Window);
+        trial.verdict()
+    });
 }
 
 #[test]
