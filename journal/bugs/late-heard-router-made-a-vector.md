@@ -9,3 +9,5 @@
 **Fix.** Shapes show no vector against a past of under eight seconds, if one of the target's routers was first heard in its last four.
 
 **Tests.** That seed. No staged test shows it.
+
+**Still open.** The seed failed again on 9f601b1c, with that fix, and passed after an unrelated change shifted it. So the cause above was a wrong guess. In a passing run, the replica takes seven seconds of the past as known, though it has no specimen from five of them, which the restarted collector lost. The usual traffic then looks several times too small, which is the likely cause.
