@@ -123,6 +123,7 @@ fn delta(sketch: Sketch) -> Delta {
         closed_through: START.epoch(),
         outlook: Vec::new(),
         attributions: Vec::new(),
+        groups: Default::default(),
     }
 }
 
