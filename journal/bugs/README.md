@@ -487,6 +487,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A machine that reboots beside a drained one does not rejoin (open)](reboot-beside-a-missing-machine.md)
 - [A controller's pledge stopped commits when its holder died](pledge-stopped-commits.md)
 - [A drain or a retirement trusts a copy with no IPv6 (open)](drain-trusts-a-copy-without-ipv6.md)
+- [A window is refused after an orderly restart of every node](window-refused-after-an-orderly-restart.md)
 
 ## Damaged and full disks
 
