@@ -1,5 +1,7 @@
 # A window is refused after an orderly restart of every node
 
-A run of all the scripts found this, and it is open. `exports/restart_doubles_complete_windows` read ten windows of the minute before the restart. For the eleventh, all three replicas said that they had restarted since and that it may have been complete.
+**Found by** a run of all the scripts. It is open.
 
-It has not been traced. Other runs of that script are right, so it is a race, and the script is now among the timed ones.
+**How it showed.** `exports/restart_doubles_complete_windows` reads the windows of the minute before the restart. For one of them, all three replicas said that they had restarted since and that it may have been complete.
+
+**Cause.** There are two. A window that was partial before the restart is refused after it, since no replica can tell it from one of which a part is lost. That is right, and the script now allows it for just those windows. But in 8 of 48 runs on an overloaded machine, a window that had been complete was refused too. In the three that were read, the new replicas took the resent copies of a router for a handover between its collectors, which their earlier lives had not seen. The saved minute then names that handover too. The simulated routers had probably been held up at those moments.

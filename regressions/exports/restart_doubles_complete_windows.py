@@ -4,7 +4,7 @@ Input: four routers each export the same NetFlow v5 records to two collectors, a
 have 100 varied records a second. Then they have two a second, and just after a minute's end every node gets SIGTERM and is started again.
 With --replicas only the three replicas are killed and started. With --busy the routers keep their pace.
 With --one, collector-0 is cut off for the minute's last 25 s, and one replica restarts meanwhile.
-Right: no complete window and no saved minute has more packets than were sent.
+Right: no complete window and no saved minute has more packets than were sent, and no window that was complete is refused.
 With --control nothing restarts.
 """
 
@@ -40,6 +40,8 @@ with Cluster(collectors=2) as cluster:
             cluster.start("aggregator-0-2")
             history_rig.sleep_until(minute + 60)
             return cluster.heal()
+        history_rig.sleep_until(minute + 59)
+        unfinished.update(it for it in range(minute, minute + 57) if cluster.api(f"/windows/{it}?by=host")["status"] != "complete")
         history_rig.sleep_until(minute + 60.3)
         names = cluster.role("aggregator") if REPLICAS else list(cluster.nodes)
         [cluster.signal(name, signal.SIGKILL if REPLICAS else signal.SIGTERM) for name in names]
@@ -52,7 +54,11 @@ with Cluster(collectors=2) as cluster:
         each = {row["key"]: (row["packets"], sum(sampler.truth[row["key"], it] for it in epochs)) for row in answer["rows"]}
         return answer, {host: (got, true) for host, (got, true) in each.items() if got > true + 10_000}
 
-    sampler, minute = Sampler(), (int(time.time()) + 70) // 60 * 60
+    def is_rightly_refused(epoch):
+        """Replicas that have all restarted cannot tell a window that was partial from one of which they have lost a part."""
+        return epoch in unfinished and cluster.call("controller-0", "GET", f"/windows/{epoch}?by=host")[0] == 503
+
+    sampler, minute, unfinished = Sampler(), (int(time.time()) + 70) // 60 * 60, set()
     exports = {host: [Export(cluster, 5, n, address, every=every, phase=0.4 * n) for n, (address, every) in enumerate(paths)] for host, paths in ROUTERS.items()}
     threading.Thread(target=None if CONTROL else restart).start()
     for _ in rig.ticks(minute + 85 - time.time()):
@@ -61,7 +67,7 @@ with Cluster(collectors=2) as cluster:
             for export in copies:
                 export.add(flows)
                 export.tick()
-    windows = [excess("/windows", [epoch]) for epoch in range(minute, minute + 57)]
+    windows = [excess("/windows", [epoch]) for epoch in range(minute, minute + 57) if not is_rightly_refused(epoch)]
     saved, high = excess("/minutes", range(minute, minute + 60))
 wrong = {host: [high[host] for answer, high in windows if answer["status"] == "complete" and host in high] for host in ROUTERS}
 wrong = {host: f"{len(cases)}, such as {cases[0]}" for host, cases in wrong.items() if cases}

@@ -64,7 +64,7 @@ enum Action {
         #[arg(value_parser = parse_network)]
         target: IpNet,
     },
-    /// Stop blocking new floods; they raise alerts, and the rules in force stay
+    /// Stop blocking new floods; they raise alerts, and the rules in force stay, with the matches that they have
     Pause,
     /// Block new floods again
     Resume,

@@ -22,7 +22,7 @@ pub(crate) struct Args {
     /// Print the token with which to post drops to this enforcer. No other node takes it
     #[arg(long, value_name = "ENFORCER", conflicts_with_all = ["read_only", "renew"])]
     edge: Option<String>,
-    /// Replace both tokens first. Controllers and enforcers take them when they restart
+    /// Replace both tokens first. Every node takes them once one controller has restarted with its new bundle
     #[arg(long)]
     renew: bool,
 }
