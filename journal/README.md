@@ -32,7 +32,7 @@ the sketch. The files follow the data's path.
 - [What a twin may excuse](strict-twins.md)
 - [What an sFlow agent's backlog may prove](hidden-backlogs.md)
 - [Caution for a step that no header has shown](unshown-steps.md)
-- [Caution for flows of a few packets](thin-flows.md)
+- [Flows of a few packets](thin-flows.md)
 - [The last survey of exporters, and the pairs that lacked a twin](last-survey.md)
 - [True time between nodes](true-time.md)
 - [Counting a router once when it exports to two collectors](dual-export.md)

@@ -32,6 +32,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Flows that ended over a day ago blocked a quarter of a limit](flows-over-a-day-old.md)
 - [A window gave a precision of 0 while its traffic was a second off](precision-left-out-the-clock.md)
 - [Thin flows got 0.85 times a limit blocked](thin-flows-heap-up.md)
+- [Weak floods in thin flows were late or missed](caution-hid-floods-in-thin-flows.md)
 - [A step back behind uneven scans got 0.75 times a limit blocked](uneven-scans-hide-a-step.md)
 
 ## sFlow turns and stalls

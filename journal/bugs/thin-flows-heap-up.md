@@ -6,6 +6,6 @@
 
 **Cause.** Spreading a flow moves its first and last packets inwards, so flows that are cut together heap up.
 
-**Fix.** Such flows get [caution](../thin-flows.md). Regular flows of two packets remain a known issue.
+**Fix.** A proof must hold in [three readings](../thin-flows.md) of such flows. A first fix by caution left paced flows of two packets blocked.
 
-**Test.** `under_nine_tenths_of_a_limit_in_thin_flows_is_not_blocked`, and `exports/thin_flows_block_an_innocent_host`.
+**Test.** `under_nine_tenths_of_a_limit_in_thin_flows_is_not_blocked`, `one_routers_old_heap_of_thin_flows_adds_nothing_to_anothers_traffic`, `routers/paced_thin_flows_still_block` and `exports/thin_flows_block_an_innocent_host`.

@@ -1,4 +1,4 @@
-"""Even traffic under 0.9 times a limit is still blocked if it is in thin flows whose packets come at regular times.
+"""Even traffic under 0.9 times a limit is not blocked for being in thin flows whose packets come at regular times.
 
 Input: steady NetFlow v9 routers send their whole cache every 3, 5 or 6 s. Each limit is worth 1,000 samples a second. Hosts get an
 even 0.85 or 0.89 times that, from senders that take turns, so each flow has two or three packets in each cut. There is no fault.

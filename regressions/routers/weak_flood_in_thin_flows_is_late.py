@@ -1,4 +1,4 @@
-"""A lasting flood in flows of a few packets is blocked whole timeouts after its records prove it, or never.
+"""A lasting flood in flows of a few packets is blocked as soon as its records prove it.
 
 Input: a steady NetFlow v9 router cuts its flows every 10 s. Each limit is worth 200 samples a second. Hosts get an even 1.15 to 1.5
 times that, for 10 s or for 30 s, in flows of eight packets. The router's other records also last 10 s. There is no fault.

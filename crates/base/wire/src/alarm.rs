@@ -255,6 +255,8 @@ pub struct Run {
     pub slack: [u16; 2],
     /// The part of that which the test of chance leaves out.
     pub caution: [u8; 2],
+    /// The packets in each of its records, if those are long flows of only a few. Otherwise zero.
+    pub thin: u8,
     /// It was kept from before its hosts were watched.
     pub is_backfill: bool,
     pub sums: Families<Sum<Ipv4Addr>, Sum<Ipv6Addr>>,

@@ -34,7 +34,6 @@ mod sift;
 mod span;
 mod stream;
 mod succession;
-mod thin;
 mod timeline;
 mod twins;
 mod usual;

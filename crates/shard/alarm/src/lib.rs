@@ -50,6 +50,11 @@ const QUARTER: i64 = SECOND as i64 / 4;
 /// behind the slowest router that a window waits for.
 const HORIZON: i32 = 160 * SECOND;
 
+/// A flow is *thin* if it has so many packets, over more than so many slices. Spreading the first and last packets of any
+/// other cannot lift nine tenths of a limit over it.
+const THIN_PACKETS: std::ops::RangeInclusive<u8> = 2..=20;
+const THIN_SLICES: i64 = 7;
+
 /// More traffic of any time may yet come. So a collector keeps its records, and a replica its signs, up to the horizon
 /// while they fit in this many bytes. That is four million IPv4 records.
 const KEPT_BYTES: usize = 48 << 20;

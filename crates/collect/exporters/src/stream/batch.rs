@@ -14,7 +14,6 @@ use crate::lags::LONGEST_LAG;
 use crate::lengths::LARGE;
 use crate::placer::{GRAIN, Placed, Placer};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
-use crate::thin::ThinFlows;
 use crate::{Flows, Sending};
 
 pub(super) struct Batch<'a> {
@@ -28,7 +27,6 @@ pub(super) struct Batch<'a> {
     pub(super) marks: &'a mut Marks,
     pub(super) steps: &'a mut Marks,
     pub(super) slacks: &'a mut Slacks,
-    pub(super) thin: &'a mut ThinFlows,
 }
 
 /// Where the records of a datagram went.
@@ -149,11 +147,10 @@ impl Batch<'_> {
         extent
     }
 
-    /// Adds the slack that a step back may call for, and the caution of thin flows.
+    /// Adds the slack that a step back may call for.
     #[inline(always)]
     fn add_doubt(&mut self, flows: &mut Flows<'_>, stamped: Span, packets: f32, doubt: Doubt) {
         if flows.is_evidence {
-            self.thin.widen(&mut flows.slack, stamped, flows.records);
             let (own, [more, most]) =
                 (Ms::from(flows.slack.late_ms), self.slacks.slack(stamped, packets, doubt));
             // The slack of whole seconds leaves room for a step of a third of the span that holds the flow.

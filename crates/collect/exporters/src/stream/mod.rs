@@ -27,7 +27,6 @@ use crate::rate_changes::RateChanges;
 use crate::sample_loss::SampleLoss;
 use crate::sequence::{Order, Sequence};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
-use crate::thin::ThinFlows;
 use crate::timeline::Timeline;
 use crate::windows::{KEPT, Outlet};
 use floodwall_model::routers::Router;
@@ -72,7 +71,6 @@ pub(crate) struct Stream {
     /// The time whose traffic steps may have misplaced.
     steps: Marks,
     slacks: Slacks,
-    thin: ThinFlows,
     header_rate: HeaderRate,
     pub(crate) queue: Queue,
     opening: Option<Opening>,
@@ -117,7 +115,6 @@ impl Stream {
             stepped_at: LONG_AGO,
             steps: Marks::default(),
             slacks: Slacks::default(),
-            thin: ThinFlows::NONE,
             header_rate: HeaderRate::default(),
             queue: Queue::new(arrived),
             opening: Some(Opening::new(arrived)),

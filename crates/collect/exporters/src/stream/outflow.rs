@@ -183,7 +183,6 @@ impl Stream {
             marks,
             steps,
             slacks,
-            thin: &mut self.thin,
         };
         let Extent { oldest, latest_end, late, blurred, any_unbounded } = batch.emit(cx);
         if any_unbounded {

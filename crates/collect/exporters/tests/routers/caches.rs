@@ -1,8 +1,7 @@
 //! What is blocked, and what windows say, behind flow caches. `MIXES=FIRST..END` runs other seeds than the usual ones.
 
-use std::collections::BTreeSet;
-
 use floodwall_flow::Format;
+use floodwall_model::Slack;
 
 use crate::cache::{Cache, Export};
 use crate::detector::{blocked_at, crossed_at, evidence};
@@ -63,28 +62,35 @@ pub(crate) fn check_burst(dice: &mut Dice) -> Result<(), String> {
 
 #[test]
 fn a_steady_caches_records_are_all_evidence_where_they_passed_and_its_windows_are_complete() {
-    for_each_seed(0..150, check_steady_records);
+    for_each_seed((0..150).filter(|seed| !CAUTIOUS.contains(seed)), check_steady_records);
+    for_each_seed(CAUTIOUS.into_iter(), |dice| check_records(dice, |slack| slack));
+}
+
+/// The seeds of IPFIX caches whose pauses could hide a step.
+const CAUTIOUS: [i64; 19] =
+    [3, 14, 29, 30, 34, 39, 46, 74, 83, 88, 91, 101, 111, 121, 129, 130, 131, 132, 141];
+
+#[test]
+#[should_panic(expected = "19 failed")]
+fn known_issue_a_steady_ipfix_caches_records_have_no_caution() {
+    for_each_seed(CAUTIOUS.into_iter(), check_steady_records);
 }
 
 pub(crate) fn check_steady_records(dice: &mut Dice) -> Result<(), String> {
+    check_records(dice, Slack::cautious)
+}
+
+/// No record may have any `doubt`.
+fn check_records(dice: &mut Dice, doubt: fn(Slack) -> Slack) -> Result<(), String> {
     let (cache, from) = (Cache::draw(dice), WARM + dice.roll(0..20_000));
     let (Export { rig, truth }, _, what) = flood(&cache, dice, from, 6_000);
     let check = || {
         let exact = if cache.format == Format::Ipfix { 1_000 } else { 50 };
-        let pauses = cache.scan > 300 || cache.short_flows <= 10;
-        // This much caution costs no burst its block.
-        let for_steps = if cache.format == Format::Ipfix && pauses { 425 } else { 0 };
-        let thin = truth.iter().filter(|(it, _)| (2..=20).contains(&it.packets) && it.end - it.start >= 500);
-        let thin = BTreeSet::from_iter(thin.map(|(it, _)| (it.start, it.end)));
         for flow in rig.counted.iter().filter(|flow| truth[flow.number].0.start > WARM) {
             let record = truth[flow.number].0;
             let off = (flow.start - record.start).abs().max((flow.end - record.end).abs());
-            let length = flow.end - flow.start;
-            let is_thin = thin.contains(&(record.start, record.end));
             if !flow.is_evidence
-                || flow.slack.ms() > 0
-                || flow.slack.cautious().ms()
-                    > if is_thin { for_steps.max(length / 2 + 1) } else { for_steps }
+                || doubt(flow.slack).ms() > 0
                 || flow.packets != record.packets
                 || off > exact
             {

@@ -37,7 +37,6 @@ mod starved;
 mod steps;
 mod survey;
 mod swings;
-mod thin;
 mod twin;
 mod twins;
 mod unshown;

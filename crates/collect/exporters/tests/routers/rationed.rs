@@ -97,6 +97,28 @@ fn a_flood_is_blocked_while_the_pauses_go_on() {
     for_each_seed(0..30, check_flood);
 }
 
+/// The agent has no fault. Its traffic comes in dense pulses with a lower mean for a time, and is then even again.
+#[test]
+fn traffic_that_has_come_in_pulses_hides_no_later_flood() {
+    let mut missed = Vec::new();
+    for (gap, until) in [(200, 18_000), (500, 18_000), (300, 40_000)] {
+        for after in [500, 1_500, 3_000, 4_500, 6_000, 9_000] {
+            for (rate, length) in [(400, 2_000), (300, 1_000)] {
+                let (mut rig, from) = (Rig::with(Format::Sflow, |router| router.period = 10), until + after);
+                for now in rig.now..from + length + 3_000 {
+                    let (router, is_pulse) = (rig.router(), (now - FROM) % (gap + 30) >= gap);
+                    let usual = if (FROM..until).contains(&now) { 6 * usize::from(is_pulse) } else { 1 };
+                    router.others = if now % 10 < 5 { usual } else { 0 };
+                    router.per_second = Some(if (from..from + length).contains(&now) { rate } else { 0 });
+                    rig.run_to(now + 1);
+                }
+                missed.extend(blocked_at(evidence(&rig), 200.0).is_none().then_some((gap, after, rate)));
+            }
+        }
+    }
+    assert_eq!(missed, []);
+}
+
 /// One sends a single datagram between its pauses. The other nearly keeps up, so its pauses become its rhythm.
 #[test]
 #[should_panic(expected = "2 failed")]

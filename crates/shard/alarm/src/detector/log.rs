@@ -15,6 +15,7 @@ use super::copies::Copies;
 use super::outline::{Outline, STRIDE};
 use super::series::{Age, Amount, Grade, Piece, Series, Share, Slice, extent, second_of, slices_of};
 use super::shortfall::Refused;
+use super::thin::{self, Thin};
 pub(super) use crate::HORIZON;
 use crate::SECOND;
 use crate::combiner::Combiner;
@@ -30,7 +31,7 @@ const FINE: Slice = 20 * SECOND;
 const FOLDS_PER_COARSENING: u8 = 4;
 
 /// Traffic by what it went to, its first slice, the one after its last, its slack and margin, and its kind.
-type Folded = Combiner<(IpNet, Slice, Slice, ([u16; 2], [u8; 2]), (Tag, Grade)), Amount>;
+type Folded = Combiner<(IpNet, Slice, Slice, ([u16; 2], [u8; 2], Thin), (Tag, Grade)), Amount>;
 
 thread_local! {
     /// Kept from one folding to the next for its memory.
@@ -201,11 +202,13 @@ impl Log {
                 0 => (tenth(share.first()), tenth(share.last) + TENTH),
                 _ => (share.first(), share.last + 1),
             };
-            let blur = ([share.slack, share.margin], share.caution);
+            let blur = ([share.slack, share.margin], share.caution, share.thin);
             *sums.entry((part_of(&piece), start, end, blur, share.kind())) += share.amount();
         }
         let parts = Arc::make_mut(&mut self.past);
-        for ((to, start, end, ([slack, margin], caution), kind), amount) in sums.entries().iter().copied() {
+        for ((to, start, end, ([slack, margin], caution, thin), kind), amount) in
+            sums.entries().iter().copied()
+        {
             let place = parts.binary_search_by_key(&to, |past| past.to).unwrap_or_else(|place| {
                 parts.reserve_exact(1);
                 parts.insert(place, Past { to, shares: Vec::new(), end });
@@ -215,6 +218,7 @@ impl Log {
                 slack,
                 margin,
                 caution,
+                thin,
                 ..Share::new(start..end, kind, Age::Past, amount)
             });
         }
@@ -242,9 +246,7 @@ impl Past {
             .collect();
         due.sort_by_key(|share| share.kind());
         for (kind, shares) in &due.iter().chunk_by(|share| share.kind()) {
-            for (slices, amount) in by_second(&shares.copied().collect_vec(), from) {
-                self.push(Share::new(slices, kind, Age::Second, amount));
-            }
+            by_second(&shares.copied().collect_vec(), kind, from).for_each(|second| self.push(second));
         }
         self.shares.shrink_to(2 * self.shares.len());
     }
@@ -258,10 +260,9 @@ impl Past {
             alike.extend(share.opened_and_closed(oldest).map(|(_, closed)| closed));
         }
         for ((kind, slack), shares) in closed {
-            for (slices, amount) in by_second(&shares, extent(&shares, oldest).start) {
-                let share =
-                    Share::new(slices.start - Slice::from(slack)..slices.end, kind, Age::Second, amount);
-                self.push(Share { slack: share.length, ..share });
+            for second in by_second(&shares, kind, extent(&shares, oldest).start) {
+                let length = second.length + slack;
+                self.push(Share { length, slack: length, ..second });
             }
         }
     }
@@ -273,9 +274,15 @@ impl Past {
 }
 
 /// What some shares have in each second from that of `from` on, unless that is nothing.
-fn by_second(shares: &[Share], from: Slice) -> impl Iterator<Item = (Range<Slice>, Amount)> + use<> {
+fn by_second(shares: &[Share], kind: (Tag, Grade), from: Slice) -> impl Iterator<Item = Share> + use<> {
     let seconds = second_of(from)..=second_of(shares.iter().map(|share| share.last).fold(from, Slice::max));
-    let series = Series::new(slices_of(*seconds.start()).start..slices_of(*seconds.end()).end, shares.iter());
-    let sums = seconds.map(slices_of).map(move |slices| (slices.clone(), series.span(slices.end, SECOND)));
-    sums.filter(|(_, amount)| amount.volume() != Default::default())
+    let range = slices_of(*seconds.start()).start..slices_of(*seconds.end()).end;
+    let spread = Series::new(range.clone(), shares.iter());
+    let readings = thin::readings(shares).map(|read| Series::new(range.clone(), read.iter())).collect_vec();
+    seconds.map(slices_of).filter_map(move |slices| {
+        let amount = Some(spread.span(slices.end, SECOND)).filter(|it| it.volume() != Default::default())?;
+        let least = readings.iter().map(|read| read.span(slices.end, SECOND).0[0].sum).reduce(f64::min);
+        let thin = least.map_or(Thin::NO, |least| Thin::of_sums(least, amount.0[0].sum));
+        Some(Share { thin, ..Share::new(slices, kind, Age::Second, amount) })
+    })
 }

@@ -9,6 +9,7 @@ use floodwall_wire::alarm::{Alarm, OF_CUSTOMER, Run, SLICE_MS, Signs, Sum, Tag, 
 use super::filing::{Arrival, LARGE_BATCH, Terms};
 use super::log::HORIZON;
 use super::series::{Age, Amount, Grade, Piece, Share, Slice};
+use super::thin::Thin;
 use super::warmth::Warm;
 use super::{CollectorId, Detector, Feed};
 use crate::{BACKFILL_MS, QUARTER, backfill_ms, bits_of, likely_place, slice_of};
@@ -168,6 +169,7 @@ impl Detector {
             (share.slack, share.margin) = (slack[0] + slack[1], share.length.min(slack[0] + slack[1]));
             (share.last, share.length) = (last + later, length);
             share.caution = [0, 1].map(|side| slack[side].min(run.caution[side].into()) as u8);
+            share.thin = Thin::of_packets(run.thin);
             let lag = lag.saturating_sub(later as i16);
             let piece = Piece { share, host: host.into(), collector, source, lag, delay };
             pieces.push(Arrival::new(piece, piece.host.into(), is_backfill));

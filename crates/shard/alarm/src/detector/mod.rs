@@ -36,6 +36,7 @@ mod shortfall;
 mod spares;
 mod summary;
 mod sure;
+mod thin;
 mod totals;
 mod track;
 mod tree;

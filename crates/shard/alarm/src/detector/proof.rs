@@ -3,6 +3,7 @@
 //! Both count only the samples that surely lie inside a span. Where samples have slack, no one second may hold enough of
 //! them. A second is then over the limit if it is so with every sample in its likely place, and lies in a longer span that
 //! surely holds more than the limit allows in that time. The part of their slack that is only caution has no bearing on chance.
+//! Both must also hold in each reading of [`thin`] flows.
 
 use std::cell::OnceCell;
 use std::cmp::Ordering;
@@ -17,6 +18,7 @@ use super::log::TENTH;
 use super::meter;
 use super::series::{Age, Amount, Grade, Series, Share, Slice, extent, units};
 use super::sure::Sure;
+use super::thin::{self, Thin};
 use crate::SECOND;
 
 /// Sums of floats may pass a whole number by a hair.
@@ -170,6 +172,9 @@ struct Pool {
     series: Sure,
     /// The same without caution, if any of them has some.
     bold: Option<Sure>,
+    /// All of them if any is of thin flows, and their other readings.
+    thin: Vec<Share>,
+    readings: OnceCell<Vec<Pool>>,
     units: [f64; 2],
     usual: [f64; 2],
     worth: f64,
@@ -182,12 +187,25 @@ impl Pool {
         units: [f64; 2],
     ) -> Self {
         let (series, length) = (Sure::new(range.clone(), shares.clone()), range.len() as Slice);
+        let is_thin = shares.clone().any(|share| share.thin != Thin::NO);
+        let thin = if is_thin { shares.clone().copied().collect() } else { Vec::new() };
         let bold = (series.slack() > 0 && shares.clone().any(|share| share.caution != [0; 2]))
             .then(|| Sure::new(range.clone(), shares.map(Share::without_caution).collect_vec().iter()));
         let whole = series.span(range.end, length);
         let usual = [0, 1].map(|unit| whole.0[unit].usual_worth(units[unit], seconds(length)));
         let worth = [0, 1].map(|unit| whole.0[unit].worth(units[unit])).into_iter().fold(f64::MAX, f64::min);
-        Self { series, bold, units, usual, worth }
+        Self { series, bold, thin, readings: OnceCell::new(), units, usual, worth }
+    }
+
+    fn readings(&self) -> &[Self] {
+        let pool = |read: Vec<Share>| Self::new(self.series.exact.range.clone(), read.iter(), self.units);
+        self.readings.get_or_init(|| thin::readings(&self.thin).map(pool).collect())
+    }
+
+    /// Whether a span surely holds more than so many seconds of the limit.
+    fn exceeds(&self, end: Slice, length: Slice, load: f64) -> bool {
+        self.series.span(end, length).load(self.units) > load
+            && self.readings().iter().all(|read| read.exceeds(end, length, load))
     }
 
     fn for_chance(&self) -> &Sure {
@@ -208,6 +226,9 @@ impl Pool {
                 evidence(self.for_chance().span(end, length), self.usual, self.units, seconds(length));
             best = stronger(best, (evidence, end - length..end));
         }
+        if best.0 >= chance::THRESHOLD {
+            best.0 = self.readings().iter().map(|read| read.strongest(end).0).fold(best.0, f64::min);
+        }
         best
     }
 }
@@ -222,7 +243,7 @@ struct Trial<'a> {
     all: Pool,
     /// The traffic in its likely places, if any has slack.
     likely: Option<Series>,
-    /// In that case, the ends of the seconds that lie in a span which is surely over the limit. They are in order.
+    /// With slack or thin flows, the ends of the seconds that lie in a span which is surely over the limit. They are in order.
     surely_over: OnceCell<Vec<RangeInclusive<Slice>>>,
     /// Before this, some of it is known only by the tenth of a second.
     coarse_until: Slice,
@@ -269,7 +290,7 @@ impl<'a> Trial<'a> {
     fn is_over(&self, end: Slice) -> bool {
         let is_sure =
             || self.surely_over.get_or_init(|| self.find_surely_over()).iter().any(|it| it.contains(&end));
-        self.load(end) > OVER && (self.likely.is_none() || is_sure())
+        self.load(end) > OVER && ((self.likely.is_none() && self.all.thin.is_empty()) || is_sure())
     }
 
     fn find_surely_over(&self) -> Vec<RangeInclusive<Slice>> {
@@ -282,7 +303,7 @@ impl<'a> Trial<'a> {
             }
             let is_over = |length: &Slice| {
                 let (end, inner) = self.trimmed(end, *length);
-                self.all.series.span(end, inner).load(self.all.units) > OVER * seconds(*length)
+                self.all.exceeds(end, inner, OVER * seconds(*length))
             };
             let longer = self
                 .all

@@ -12,6 +12,7 @@ use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use ipnet::IpNet;
 
+use super::thin::Thin;
 use super::{CollectorId, meter};
 use crate::SECOND;
 
@@ -121,6 +122,7 @@ pub(super) struct Share {
     pub(super) margin: u16,
     /// The slices of slack, at the start of the interval and at its end, that the test of chance leaves out.
     pub(super) caution: [u8; 2],
+    pub(super) thin: Thin,
     pub(super) tag: Tag,
     pub(super) grade: Grade,
     pub(super) age: Age,
@@ -141,6 +143,7 @@ impl Share {
             slack: 0,
             margin: 0,
             caution: [0; 2],
+            thin: Thin::NO,
             tag,
             grade,
             age,
@@ -168,7 +171,7 @@ impl Share {
     /// The same traffic, in another amount.
     pub(super) fn with(&self, amount: Amount) -> Self {
         let plain = Self::new(self.first()..self.last + 1, self.kind(), self.age, amount);
-        Self { slack: self.slack, margin: self.margin, caution: self.caution, ..plain }
+        Self { slack: self.slack, margin: self.margin, caution: self.caution, thin: self.thin, ..plain }
     }
 
     /// The same traffic as the test of chance takes it.
@@ -189,7 +192,10 @@ impl Share {
         let (Range { start, end }, slack) = (self.interval(), Slice::from(self.slack));
         let (first, end) = (start.max(from), end - slack);
         let amount = self.amount() * (f64::from(end - first) / f64::from(end - start));
-        let at = |later: Slice| Self::new(first + later..end + later, self.kind(), Age::Past, amount);
+        let at = |later: Slice| Self {
+            thin: self.thin,
+            ..Self::new(first + later..end + later, self.kind(), Age::Past, amount)
+        };
         (first < end).then(|| (at(0), at(slack)))
     }
 
@@ -223,7 +229,7 @@ impl<K: Hash + Eq> Condensed<K> {
         let kind = u32::from(share.length) << 16 | u32::from(share.tag.0) << 8 | share.age as u32;
         let kind = u64::from(share.last.cast_unsigned()) << 32 | u64::from(kind);
         let rest = u64::from(share.slack) << 32 | u64::from(share.margin) << 16 | u64::from(share.grade.0);
-        let rest = u64::from(u16::from_le_bytes(share.caution)) << 48 | rest;
+        let rest = u64::from(u16::from_le_bytes(share.caution)) << 48 | u64::from(share.thin.0) << 8 | rest;
         self.sums.entry((kind, rest, key)).or_insert((*share, Amount::default())).1 += share.amount();
         self.count += 1;
     }

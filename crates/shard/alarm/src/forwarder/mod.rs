@@ -37,7 +37,7 @@ use self::rules::Rules;
 use self::spares::Spares;
 use self::watched::Watched;
 use crate::sieves::Sieves;
-use crate::{HORIZON, slice_of};
+use crate::{HORIZON, THIN_PACKETS, THIN_SLICES, slice_of};
 
 /// The longest between two alarms to a shard.
 const HEARTBEAT: Duration = Duration::from_millis(200);
@@ -203,8 +203,12 @@ impl Forwarder {
         } else {
             slack_in_slices(start, end, sample.slack)
         };
-        if sample.rate != self.origin.rate || (slack, caution) != (self.origin.slack, self.origin.caution) {
-            let origin = DatagramOrigin { rate: sample.rate, slack, caution, ..self.origin };
+        let is_thin = |packets: &u8| last - first > THIN_SLICES && THIN_PACKETS.contains(packets);
+        let thin = u8::try_from(sample.packets).ok().filter(is_thin).unwrap_or(0);
+        if sample.rate != self.origin.rate
+            || (slack, caution, thin) != (self.origin.slack, self.origin.caution, self.origin.thin)
+        {
+            let origin = DatagramOrigin { rate: sample.rate, slack, caution, thin, ..self.origin };
             let Ok(number) = self.out.run(origin, false).try_into() else { return };
             (self.origin, self.origin_number) = (origin, number);
         }

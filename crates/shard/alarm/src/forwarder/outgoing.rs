@@ -167,7 +167,7 @@ impl Outgoing {
             places.resize(self.runs.len(), None);
         }
         let place = *places[run as usize].get_or_insert_with(|| {
-            let (DatagramOrigin { source, rate, sieve, delay, slack, caution, .. }, is_backfill) =
+            let (DatagramOrigin { source, rate, sieve, delay, slack, caution, thin, .. }, is_backfill) =
                 self.runs[run as usize];
             runs.push(Run {
                 source,
@@ -176,6 +176,7 @@ impl Outgoing {
                 delay,
                 slack,
                 caution,
+                thin,
                 is_backfill,
                 sums: Default::default(),
             });

@@ -20,6 +20,8 @@ pub(super) struct DatagramOrigin {
     pub(super) slack: [u16; 2],
     /// The part of that which the test of chance leaves out.
     pub(super) caution: [u8; 2],
+    /// The packets in each, if they are thin flows. Otherwise zero.
+    pub(super) thin: u8,
 }
 
 /// A sample, less its [`DatagramOrigin`].

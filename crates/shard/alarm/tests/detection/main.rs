@@ -27,6 +27,7 @@ mod services;
 mod shedding;
 mod slack;
 mod spares;
+mod thin;
 mod turns;
 mod unsure;
 mod width;

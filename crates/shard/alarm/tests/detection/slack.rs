@@ -8,7 +8,7 @@ use rand::prelude::*;
 
 use crate::rig::*;
 
-fn behind_one_router(worth: u64) -> Shard {
+pub(crate) fn behind_one_router(worth: u64) -> Shard {
     Shard::with_collectors(vec![row("10.1.0.0/16", [worth, 1 << 20, 1 << 20])], 1)
 }
 
