@@ -8,6 +8,6 @@
 
 **Fix.** A renewal leaves the rule's incident alone, and the next flood opens another. That flood's proof and description replace the first one's. A page is `info` only while its rule matches nothing for a flood. The page's wait for a description, the request for that, and the page's rate all go by the new proof's time.
 
-**What remains.** The record has no time to block, since the rule's `installed_at` is still that of its first filter. A renewed record is told as a later owner's is, so it also hides a description from its first five seconds.
+The record still [had no time to block](returned-flood-had-no-time-to-block.md).
 
-**Test.** `a_kept_rules_new_record_pages_nobody` in `crates/control/hooks`. `regressions/edges/flood_on_a_kept_rule_pages_nobody.py` is expected to fail.
+**Test.** `a_kept_rules_new_record_pages_nobody` in `crates/control/hooks`.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use floodwall_model::{Class, ClassSet, RuleId, Time, Volume};
-use floodwall_rules::{Attack, Rule};
+use floodwall_rules::{Attack, LaterFlood, Rule};
 use serde::{Deserialize, Serialize};
 
 /// A vector is one of an attack's own if it has this part of the packets or the bytes of the largest.
@@ -26,6 +26,8 @@ pub struct Gist {
     /// The classes that are taken for its flood's, and the main ones among them.
     pub flooded: ClassSet,
     pub vectors: ClassSet,
+    #[serde(default)]
+    pub later_flood: Option<LaterFlood>,
 }
 
 impl Gist {
@@ -41,12 +43,19 @@ impl Gist {
             is_simulated: rule.edge_kinds.simulated && !rule.edge_kinds.real,
             flooded: flooded.unwrap_or(ClassSet::ALL),
             vectors: ClassSet::NONE,
+            later_flood: attack.later_flood,
         }
+    }
+
+    /// When every edge had matches for its flood.
+    pub fn blocked_at(&self) -> Option<Time> {
+        self.later_flood.map_or(self.installed_at, |it| it.installed_at)
     }
 
     pub(crate) fn merge(&mut self, older: Self) {
         self.incident = self.incident.take().or(older.incident);
         self.installed_at = self.installed_at.or(older.installed_at);
+        self.later_flood = self.later_flood.max(older.later_flood);
         self.is_answered |= older.is_answered;
         self.flooded = self.flooded | older.flooded;
         self.vectors = self.vectors | older.vectors;

@@ -63,12 +63,6 @@ impl Inquirer<'_> {
         is_open.then(|| self.controller.peek(|ledger| in_force(ledger, attack).cloned()))?
     }
 
-    /// A kept rule's record is renewed in a lull, and so begins before its flood.
-    fn onset_of(&self, attack: &Attack) -> Time {
-        let kept = (attack.id != attack.rule).then(|| self.rule_of(attack)).flatten();
-        kept.map_or(attack.began_at, |rule| rule.proved_at().max(attack.began_at))
-    }
-
     async fn follow_onsets(&self) {
         let (mut serial, mut waiting) = (0, BTreeMap::new());
         loop {
@@ -78,20 +72,22 @@ impl Inquirer<'_> {
             }
             let now = self.controller.now();
             let changed = self.next_attacks(&mut serial, 16 * BATCH).into_iter();
-            waiting.extend(changed.map(|attack| ((self.onset_of(&attack), attack.id.clone()), attack)));
+            waiting.extend(changed.map(|attack| ((attack.detected_at(), attack.id.clone()), attack)));
             let due =
                 waiting.extract_if(..(now.plus_ms(-ONSET_AGE_MS.start), RuleId::default()), |_, _| true);
             let due = due.filter(|((onset, _), _)| ONSET_AGE_MS.contains(&now.ms_since(*onset)));
-            let rules =
-                due.filter_map(|(_, attack)| self.rule_of(&attack).filter(|it| it.description.is_none()));
+            let rules = due.filter_map(|(_, attack)| {
+                let rule = self.rule_of(&attack).filter(|it| it.description.is_none())?;
+                let first = rule.evidence.as_ref().map(|it| it.span_end);
+                Some((rule, attack.later_flood.map(|it| it.span_end).or(first)?))
+            });
             let rules = Vec::from_iter(rules.take(ONSETS_AT_ONCE));
-            let glimpses = join_all(rules.into_iter().map(|rule| self.onset(rule))).await;
+            let glimpses = join_all(rules.into_iter().map(|(rule, proved)| self.onset(rule, proved))).await;
             self.commit(glimpses.into_iter().flatten().collect()).await;
         }
     }
 
-    async fn onset(&self, rule: Arc<Rule>) -> Option<(Arc<Rule>, Glimpse, Time)> {
-        let proved = rule.evidence.as_ref()?.span_end;
+    async fn onset(&self, rule: Arc<Rule>, proved: Time) -> Option<(Arc<Rule>, Glimpse, Time)> {
         let glimpse = self.ask(&rule, Some(proved)).await??;
         Some((rule, glimpse, proved))
     }

@@ -95,10 +95,11 @@ impl Head {
     /// The least and the most milliseconds from its flood's onset until every edge had its rule. The least runs from the
     /// detection, and the most from the start of the last second that is known to have been under the limits.
     pub fn time_to_block(&self) -> Option<(i64, Option<i64>)> {
-        let installed_at = self.gist.installed_at.filter(|_| self.gist.was_proved && !self.is_inherited())?;
-        let calm = self.first_second() - 1;
+        let first = (self.gist.was_proved && !self.is_inherited()).then_some(self.began_at);
+        let detected_at = self.gist.later_flood.map(|it| it.detected_at).or(first)?;
+        let (installed_at, calm) = (self.gist.blocked_at()?, self.onset().min(detected_at.epoch()) - 1);
         let most = (!self.lacks_any(calm..calm + 1)).then(|| installed_at.ms_since(Time::start_of(calm)));
-        Some((installed_at.ms_since(self.began_at), most))
+        Some((installed_at.ms_since(detected_at), most))
     }
 
     /// Whether any second before its last is missing or incomplete. Another copy's curve may then hold more than its head shows.

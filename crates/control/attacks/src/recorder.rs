@@ -74,6 +74,13 @@ impl Open {
 
     /// Takes a later state of its rule, less a description of traffic that came after its own.
     fn follow(&mut self, rule: &Arc<Rule>) {
+        if self.attack.ended_at.is_some()
+            && self.attack.later_flood.is_none_or(|it| it.detected_at < rule.proved_at())
+            && rule.proved_at() > self.rule.proved_at()
+        {
+            // The rule has gone on to the next attack's flood.
+            return;
+        }
         let is_later = rule.description.as_ref().is_some_and(|it| it.at.epoch() >= self.attack.seconds().end);
         let description = self.rule.description.clone();
         self.rule = if is_later { Rule { description, ..Rule::clone(rule) }.into() } else { rule.clone() };
@@ -162,7 +169,7 @@ impl Open {
             details.raise_vectors(vectors);
             curve.merge((read != CurveSecond::UNKNOWN).then_some((epoch, read)));
         }
-        if let Some(epoch) = attack.proved_in().filter(|_| self.rule.evidence.is_some()) {
+        if let Some(epoch) = attack.proved_in(&self.rule) {
             totals.peak = proof(&self.rule).map(|(_, volume)| volume).sum();
             details.raise_vectors(proof(&self.rule));
             curve.merge([(

@@ -33,7 +33,7 @@ use floodwall_node::Monitor;
 use floodwall_rules::{EdgeState, Event, EventKind};
 
 use crate::bans::Bans;
-use crate::message::Reach;
+use crate::message::{News, Reach};
 pub use crate::notice::Describe;
 use crate::reconciler::{Call, Style};
 use crate::script::Script;
@@ -42,6 +42,7 @@ use crate::webhook::Webhook;
 /// A message for people waits this long for the edges to confirm its rule, and for its flood to be described.
 const INSTALLED_WITHIN_MS: i64 = 3000;
 const PEERS_ANSWER_WITHIN: Duration = Duration::from_secs(1);
+const DISK_ANSWERS_WITHIN: Duration = Duration::from_millis(200);
 /// That is longer than a silent controller is waited for.
 const SURVEYED_WITHIN: Duration = Duration::from_secs(4);
 /// The most events in one message to Slack.
@@ -91,17 +92,19 @@ struct Sender {
 }
 
 impl Sender {
-    /// A rule keeps the rate at which it was proved, which is near the limit however large the flood grew. So its end
-    /// takes the peak from the record of the attack.
-    async fn with_recorded_peak(&self, event: &Event) -> Event {
-        let mut event = event.clone();
-        if event.kind == EventKind::End
-            && let Some(peak) = self.peak(event.rule.id()).await
-        {
-            let rule = Arc::make_mut(&mut event.rule);
-            rule.peak = rule.peak.zip(peak, u64::max);
-        }
-        event
+    /// A rule keeps the rate at which it was proved, which is near the limit however large the flood grew, and can stand
+    /// through several attacks. So the peak is taken from the record of the event's attack.
+    async fn news(&self, event: Event, reach: Reach) -> News {
+        let attack = self.controller.peek(|ledger| ledger.attacks().of_event(&event).cloned());
+        let mut news = News::new(event, reach, attack.as_deref());
+        let recorded = match &news.record {
+            Some(id) if news.event.kind == EventKind::End => self.peak(id).await,
+            // A page waits for no other controller, and hardly for the disk.
+            Some(id) => tokio::time::timeout(DISK_ANSWERS_WITHIN, self.attacks.peak(id)).await.ok().flatten(),
+            None => None,
+        };
+        news.peak = news.peak.larger(recorded.unwrap_or_default());
+        news
     }
 
     /// Another controller's record can be a second ahead of this one's, but no message waits long for it.

@@ -3,7 +3,7 @@
 use floodwall_config::rate::traffic;
 use floodwall_config::words;
 use floodwall_model::{Action, ClassSet, EdgeKinds, Mitigation, RuleId, Volume};
-use floodwall_rules::{Change, EdgeState, Event, EventKind, Facet, Incident, Origin, Rule, Subject};
+use floodwall_rules::{Attack, EdgeState, Event, EventKind, Facet, Incident, Origin, Rule, Subject};
 use serde_json::{Value, json};
 
 const LINK_TEXT: &str = "Open in floodwall";
@@ -40,6 +40,34 @@ impl Reach {
     }
 }
 
+/// An event, with what people are told of its attack.
+pub(crate) struct News {
+    pub(crate) event: Event,
+    pub(crate) reach: Reach,
+    /// The id of the attack's record, unless its customer has none yet.
+    pub(crate) record: Option<RuleId>,
+    /// The most that the attack is known to have been, or zero.
+    pub(crate) peak: Volume,
+}
+
+impl News {
+    /// What the ledger alone says. It may have forgotten the attack.
+    pub(crate) fn new(event: Event, reach: Reach, attack: Option<&Attack>) -> Self {
+        let rule = &event.rule;
+        let (record, peak) = match attack {
+            Some(it) if it.id == it.rule => Some((it.id.clone(), rule.peak)),
+            Some(it) => Some((it.id.clone(), it.proved_in(rule).map_or(Volume::ZERO, |_| rule.measured()))),
+            None => rule.with_own_flood().map(|it| (it.id().clone(), it.peak)),
+        }
+        .unzip();
+        Self { event, reach, record, peak: peak.unwrap_or_default() }
+    }
+
+    fn peak(&self) -> Option<String> {
+        (self.peak != Volume::ZERO).then(|| traffic(self.peak))
+    }
+}
+
 /// An incident whose page is resolved.
 pub(crate) struct Ended {
     pub(crate) id: RuleId,
@@ -65,18 +93,16 @@ impl Ended {
 }
 
 /// A message for an incoming webhook. Users' text is plain text in the blocks, and escaped in the notification.
-pub(crate) fn slack(news: &[(Event, Reach)], ends: &[Ended], dashboard: &str) -> Value {
+pub(crate) fn slack(news: &[News], ends: &[Ended], dashboard: &str) -> Value {
     let plain = |text: String| json!({ "type": "plain_text", "text": text, "emoji": false });
-    let headlines = Vec::from_iter(
-        news.iter().map(|(event, reach)| headline(event, *reach)).chain(ends.iter().map(Ended::headline)),
-    );
+    let headlines = Vec::from_iter(news.iter().map(headline).chain(ends.iter().map(Ended::headline)));
     let section = |lines: &[String]| json!({ "type": "section", "text": plain(lines.join("\n")) });
     let mut blocks = Vec::from_iter(headlines.chunks(SECTION_LINES).map(section));
     let (text, links) = match (news, ends) {
-        ([(event, _)], []) => {
+        ([news], []) => {
             blocks[0]["fields"] =
-                facts(&event.rule).map(|(name, value)| plain(format!("{name}: {value}"))).collect();
-            (headlines[0].clone(), links(&event.rule, dashboard))
+                facts(news).map(|(name, value)| plain(format!("{name}: {value}"))).collect();
+            (headlines[0].clone(), links(news, dashboard))
         }
         ([], [end]) => (headlines[0].clone(), vec![incident_link(&end.id, dashboard)]),
         _ => (
@@ -95,20 +121,15 @@ pub(crate) fn slack(news: &[(Event, Reach)], ends: &[Ended], dashboard: &str) ->
 }
 
 /// An event for the Events API v2. With no news of its rule, it resolves the incident.
-pub(crate) fn pagerduty(
-    subject: &Subject,
-    news: Option<&(Event, Reach)>,
-    dashboard: &str,
-    routing_key: &str,
-) -> Value {
+pub(crate) fn pagerduty(subject: &Subject, news: Option<&News>, dashboard: &str, routing_key: &str) -> Value {
     let dedup_key = match subject {
         Subject::Lone(_, id, detected_at) => format!("floodwall-{id}-{}", detected_at.0),
         other => format!("floodwall-{other}"),
     };
-    let Some(&(ref event, reach)) = news else {
+    let Some(news) = news else {
         return json!({ "routing_key": routing_key, "event_action": "resolve", "dedup_key": dedup_key });
     };
-    let rule = &event.rule;
+    let (rule, reach) = (&news.event.rule, news.reach);
     let severity = match (&rule.origin, rule.filter.step()) {
         _ if rule.dropped_by().is_some() => "warning",
         _ if reach == Reach::None => "critical",
@@ -118,7 +139,7 @@ pub(crate) fn pagerduty(
         (_, Mitigation::Filter) => "warning",
     };
     let links = Vec::from_iter(
-        links(rule, dashboard).iter().map(|(href, text)| json!({ "href": href, "text": text })),
+        links(news, dashboard).iter().map(|(href, text)| json!({ "href": href, "text": text })),
     );
     json!({
         "routing_key": routing_key,
@@ -128,12 +149,12 @@ pub(crate) fn pagerduty(
         "client_url": links[links.len() - 1]["href"],
         "links": links,
         "payload": {
-            "summary": headline(event, reach),
+            "summary": headline(news),
             "severity": severity,
             "source": rule.target(),
             "group": rule.customer,
             "class": "ddos",
-            "custom_details": facts(rule).collect::<std::collections::BTreeMap<_, _>>(),
+            "custom_details": facts(news).collect::<std::collections::BTreeMap<_, _>>(),
         },
     })
 }
@@ -147,8 +168,10 @@ fn incident_link(id: &str, dashboard: &str) -> (String, &'static str) {
 }
 
 /// The address and the text of a link to its attack, and of one to its incident.
-fn links(rule: &Rule, dashboard: &str) -> Vec<(String, &'static str)> {
-    let own = (page(&format!("attack?id={}", rule.id()), dashboard), LINK_TEXT);
+fn links(news: &News, dashboard: &str) -> Vec<(String, &'static str)> {
+    let rule = &news.event.rule;
+    let own =
+        (page(&format!("attack?id={}", news.record.as_ref().unwrap_or(rule.id())), dashboard), LINK_TEXT);
     [own].into_iter().chain(rule.incident.as_ref().map(|id| incident_link(id, dashboard))).collect()
 }
 
@@ -158,10 +181,10 @@ fn short(customer: &str) -> String {
 }
 
 /// For example `Blocked: 198.18.0.7/32 (acme), peak 412 kpps, 3.30 Gbps`.
-fn headline(event: &Event, reach: Reach) -> String {
-    let rule = &event.rule;
+fn headline(news: &News) -> String {
+    let (rule, reach) = (&news.event.rule, news.reach);
     let state = match (rule.filter.step(), rule.filter.actions()[0]) {
-        _ if event.kind == EventKind::End => "Ended",
+        _ if news.event.kind == EventKind::End => "Ended",
         _ if rule.dropped_by().is_some() => "Flood under a wider rule",
         _ if rule.is_outbound() => "Outbound flood",
         _ if rule.is_alert() => "Flood not blocked",
@@ -174,7 +197,7 @@ fn headline(event: &Event, reach: Reach) -> String {
         (Mitigation::Filter, Action::Drop) => "Blocked",
     };
     let customer = short(&rule.customer);
-    let rate = peak(rule).map_or(String::new(), |rate| format!(", peak {rate}"));
+    let rate = news.peak().map_or(String::new(), |rate| format!(", peak {rate}"));
     let part = match reach {
         Reach::Some(having, all) => format!(" at {having} of {all} edges"),
         Reach::Undrained => " at every edge that is not drained".into(),
@@ -188,16 +211,8 @@ fn headline(event: &Event, reach: Reach) -> String {
     format!("{state}{part}: {} ({customer}){rate}{simulated}", rule.target())
 }
 
-/// That of a rule which has changed hands may be an earlier owner's, and that of an operator's rule an earlier flood's.
-fn peak(rule: &Rule) -> Option<String> {
-    let has_returned = matches!(rule.origin, Origin::Operator { .. }) && rule.proved_at() > rule.detected_at;
-    let mut since = rule.timeline.iter().filter(|step| step.at >= rule.proved_at());
-    let is_stale = has_returned && !since.any(|step| matches!(step.change, Change::Peaked(_)));
-    let peak = if is_stale { rule.measured() } else { rule.peak };
-    (peak != Volume::ZERO && rule.reassigned_at().is_none()).then(|| traffic(peak))
-}
-
-fn facts(rule: &Rule) -> impl Iterator<Item = (&'static str, String)> {
+fn facts(news: &News) -> impl Iterator<Item = (&'static str, String)> {
+    let rule = &news.event.rule;
     let effect = match (&rule.origin, rule.filter.step()) {
         (Origin::Alert(why), _) => match rule.dropped_by() {
             Some(wider) => format!("the rule on {wider}"),
@@ -210,8 +225,8 @@ fn facts(rule: &Rule) -> impl Iterator<Item = (&'static str, String)> {
         }
         (_, Mitigation::Filter) => format!("filter on {}", words::matches(&rule.filter.shown_matches())),
     };
-    let has_own_collateral = !rule.is_alert() && rule.reassigned_at().is_none();
-    let collateral = rule.filter.fingerprint.as_ref().filter(|_| has_own_collateral).and_then(|it| {
+    let fingerprint = rule.with_own_flood().and_then(|it| it.filter.fingerprint.as_ref());
+    let collateral = fingerprint.filter(|_| !rule.is_alert()).and_then(|it| {
         let share = rule.collateral().map(|share| format!("{:.1}% of the usual traffic", 100.0 * share));
         let warning = (!it.is_separable).then(|| "the flood imitates the service".to_owned());
         share.into_iter().chain(warning).reduce(|share, warning| format!("{share}; {warning}"))
@@ -220,7 +235,7 @@ fn facts(rule: &Rule) -> impl Iterator<Item = (&'static str, String)> {
     let senders = rule.top_sources().map(|(address, peak)| format!("{address} ({})", traffic(peak)));
     let facts = [
         ("Customer", Some(rule.customer.clone()).filter(|name| !name.is_empty())),
-        ("Peak so far", peak(rule)),
+        ("Peak so far", news.peak()),
         ("Flood", rule.evidence.as_ref().map(|it| names(rule.filter.classes | it.classes.as_matched()))),
         ("Top sources", senders.reduce(|all, next| format!("{all}, {next}"))),
         ("Mitigation", Some(effect)),

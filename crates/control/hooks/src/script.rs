@@ -107,7 +107,7 @@ async fn finish(mut child: Child, input: String, limit: Option<Duration>) -> Res
 fn details(target: &str, rule: &Rule) -> String {
     let Volume { packets, bytes } = rule.measured();
     // Those figures are not of a later owner's flood.
-    let customer = if rule.reassigned_at().is_some() { "" } else { &rule.customer };
+    let customer = rule.with_own_flood().map_or("", |it| &it.customer);
     let details = [
         format!("IP: {target}"),
         format!("Initial attack power: {packets} packets per second"),

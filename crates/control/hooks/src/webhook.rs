@@ -13,7 +13,7 @@ use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{Connector, RustlsConnector};
 
 use crate::connection::Dialler;
-use crate::message::Reach;
+use crate::message::{News, Reach};
 use crate::notice::Notice;
 use crate::reconciler::{Call, Switch};
 use crate::{Failure, Sender, message};
@@ -110,7 +110,7 @@ impl Webhook {
                     Call::Switch(switch) if switch.rule.is_some() => Some(switch),
                     _ => None,
                 });
-                for (switch, (_, reach)) in told.zip(&news) {
+                for (switch, News { reach, .. }) in told.zip(&news) {
                     switch.says_uncarried.store(*reach == Reach::None, Ordering::Relaxed);
                 }
                 let body = match format {
@@ -159,12 +159,12 @@ impl Webhook {
 }
 
 /// Each event with its recorded peak, and with how many edges have its rule.
-async fn for_people(events: &[Event], sender: &Sender) -> Result<Vec<(Event, Reach)>, Failure> {
+async fn for_people(events: &[Event], sender: &Sender) -> Result<Vec<News>, Failure> {
     let describe = async |event: &Event| {
         let blocks = event.kind != EventKind::End && !event.rule.is_alert() && !event.rule.is_lifted();
         let reach = if blocks { sender.reach(event).await } else { Reach::All };
-        let event = sender.with_kinds_of_edge(sender.with_recorded_peak(event).await);
-        (sender.with_description(event).await, reach)
+        let event = sender.with_kinds_of_edge(event.clone());
+        sender.news(sender.with_description(event).await, reach).await
     };
     let news = join_all(events.iter().map(describe)).await;
     // That took time, in which a successor may have delivered these events and later ones.

@@ -47,6 +47,21 @@ pub struct Attack {
     pub(crate) next_owners: Vec<(Epoch, String)>,
     /// What was done about it, in order.
     pub answers: Vec<Answer>,
+    #[serde(default)]
+    pub later_flood: Option<LaterFlood>,
+}
+
+/// The times of a flood that met an operator's standing rule. The rule's own are those of its first filter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LaterFlood {
+    /// The end of the span that proved it.
+    pub span_end: Time,
+    pub detected_at: Time,
+    pub acknowledged_at: Time,
+    /// The version of the rule set in which the rule came to match it.
+    pub(crate) version: u64,
+    /// When the last enforcer confirmed that.
+    pub installed_at: Option<Time>,
 }
 
 /// A period in which one rule treated an attack in one way.
@@ -106,6 +121,7 @@ impl Attack {
             proved_in: span_end.map_or(rule.detected_at, |at| at.min(rule.detected_at)).epoch(),
             next_owners: Vec::new(),
             answers: Vec::new(),
+            later_flood: None,
         }
     }
 
@@ -115,9 +131,18 @@ impl Attack {
         self.counts_from..self.ended_at.map_or(handed_over, |at| at.epoch() + 1)
     }
 
-    /// The second that proved its flood, unless an earlier owner got that.
-    pub fn proved_in(&self) -> Option<Epoch> {
-        (self.id == self.rule).then_some(self.proved_in)
+    /// The last second of its rule's proof, unless that is of another owner's flood or an earlier one.
+    pub fn proved_in(&self, rule: &Rule) -> Option<Epoch> {
+        let proof = rule.evidence.as_ref()?;
+        let later = self.later_flood.filter(|it| it.detected_at == proof.detected_at);
+        later
+            .map(|it| it.span_end.plus_ms(-1).min(it.detected_at).epoch())
+            .or((self.id == self.rule).then_some(self.proved_in))
+    }
+
+    /// When its flood was detected, or else when it began.
+    pub fn detected_at(&self) -> Time {
+        self.later_flood.map_or(self.began_at, |it| it.detected_at)
     }
 
     /// What is being done about it now.
@@ -205,8 +230,8 @@ impl Attack {
         let (id, answers) = (format!("{}.{from}", self.rule).into(), Vec::from_iter(answer));
         let counts_from = self.counts_from.max(from);
         let incident = self.incident.clone().filter(|_| self.only_ordered_since.is_none());
-        let next =
-            Self { id, customer, incident, began_at, counts_from, proved_in: from, answers, ..self.clone() };
+        let rest = Self { proved_in: from, later_flood: None, ..self.clone() };
+        let next = Self { id, customer, incident, began_at, counts_from, answers, ..rest };
         self.end(began_at.plus_ms(-1));
         next
     }

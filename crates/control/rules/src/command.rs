@@ -78,6 +78,8 @@ pub enum Command {
     Notice(Vec<(IpNet, Time)>),
     /// These rules' ends were committed at this time, well after they were proposed.
     StoodUntil(Vec<RuleId>, Time),
+    /// By these times, every enforcer had the matches for these attacks' [later floods](crate::LaterFlood).
+    Matched(Vec<(IpNet, RuleId, Time)>),
 }
 
 /// A rule, named by its target, id and version, and its next step.

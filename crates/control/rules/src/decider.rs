@@ -197,7 +197,7 @@ impl Decider {
         for &target in &touched {
             if let Some(rule) = ledger.rule(target) {
                 self.watch(rule, context);
-                self.installations.handle_change(rule);
+                self.installations.handle_change(rule, ledger);
             } else {
                 self.called.remove(&target);
                 last_crossings.extend(self.watches.remove(&target).and_then(|watch| watch.last_crossing));

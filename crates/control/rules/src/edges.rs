@@ -101,8 +101,13 @@ impl Edge {
 
     /// Since when it has had a rule in effect.
     pub(crate) fn has_since(&self, rule: &Rule) -> Option<Time> {
-        let given = self.installed_at(rule.first_version).filter(|_| !self.lacks.contains(rule.target()))?;
-        Some(given.max(self.recovered_at).max(self.made_good.get(&rule.target()).copied().unwrap_or(given)))
+        self.in_effect_since(rule.target(), rule.first_version)
+    }
+
+    /// Since when it has had a target's filter in effect as it was in `version` or later.
+    fn in_effect_since(&self, target: IpNet, version: u64) -> Option<Time> {
+        let given = self.installed_at(version).filter(|_| !self.lacks.contains(target))?;
+        Some(given.max(self.recovered_at).max(self.made_good.get(&target).copied().unwrap_or(given)))
     }
 
     pub(crate) fn version(&self) -> Option<u64> {
@@ -180,9 +185,10 @@ impl Edges {
         self.by_name.values().map(|edge| edge.version().unwrap_or(0)).min().unwrap_or(0)
     }
 
-    /// When the last edge had a rule in effect, if all have.
-    pub(crate) fn installed_at(&self, rule: &Rule) -> Option<Time> {
-        let each: Option<Vec<_>> = self.by_name.values().map(|edge| edge.has_since(rule)).collect();
+    /// When the last edge had a target's filter of some version in effect, if all have.
+    pub(crate) fn installed_at(&self, target: IpNet, version: u64) -> Option<Time> {
+        let each: Option<Vec<_>> =
+            self.by_name.values().map(|edge| edge.in_effect_since(target, version)).collect();
         each?.into_iter().max()
     }
 

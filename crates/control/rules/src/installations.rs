@@ -1,10 +1,10 @@
 //! Following new rules until every edge has them, with work in proportion to how many are new.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use floodwall_model::{NodeName, Time};
+use floodwall_model::{NodeName, RuleId, Time};
 use ipnet::IpNet;
 
 use crate::{Command, Context, Decider, Ledger, Rule};
@@ -20,6 +20,8 @@ const AT_ONCE: usize = 8192;
 pub(crate) struct Installations {
     /// The target and first version of each rule that the ledger does not call installed. Those whose turn it is are last.
     waiting: VecDeque<(IpNet, u64)>,
+    /// The targets of the standing rules whose matches for a later flood the ledger does not call installed.
+    widened: BTreeSet<IpNet>,
     /// The last version of the rule set in which a filter began or changed.
     last_change: u64,
     /// From detection to installation, for the rules that have left since this was last taken.
@@ -31,11 +33,13 @@ impl Installations {
         self.waiting.extend(rule.installed_at.is_none().then(|| (rule.target(), rule.first_version)));
     }
 
-    pub(crate) fn handle_change(&mut self, rule: &Rule) {
+    pub(crate) fn handle_change(&mut self, rule: &Rule, ledger: &Ledger) {
+        self.widened.extend(unmatched(ledger, rule.target()).map(|_| rule.target()));
         self.last_change = self.last_change.max(rule.version);
     }
 
     pub(crate) fn take_turn(&mut self, ledger: &Ledger) {
+        self.widened.retain(|target| unmatched(ledger, *target).is_some());
         for named in Vec::from_iter(self.waiting.drain(..self.waiting.len().min(AT_ONCE))) {
             let Some(rule) = find(ledger, named) else { continue };
             match rule.installed_at {
@@ -54,6 +58,12 @@ impl Installations {
 
 fn find(ledger: &Ledger, (target, first_version): (IpNet, u64)) -> Option<&Arc<Rule>> {
     ledger.rule(target).filter(|rule| rule.first_version == first_version)
+}
+
+/// A target's attack and the version of its later flood's matches, while those stand and some edge may lack them.
+fn unmatched(ledger: &Ledger, target: IpNet) -> Option<(&RuleId, u64)> {
+    let attack = ledger.attacks().of(ledger.rule(target).filter(|it| !it.filter.classes.is_empty())?)?;
+    Some((&attack.id, attack.later_flood.filter(|it| it.installed_at.is_none())?.version))
 }
 
 impl Decider {
@@ -112,13 +122,24 @@ impl Decider {
         (!late.is_empty()).then_some(Command::Acknowledged(late))
     }
 
+    pub(crate) fn later_installations(&self, context: Context<'_>) -> Option<Command> {
+        let matched = self.installations.widened.iter().filter_map(|target| {
+            let (attack, version) = unmatched(context.ledger, *target)?;
+            Some((*target, attack.clone(), self.edges.installed_at(*target, version)?))
+        });
+        let matched = Vec::from_iter(matched.take(AT_ONCE));
+        (!matched.is_empty()).then_some(Command::Matched(matched))
+    }
+
     pub(crate) fn installations(&self, context: Context<'_>) -> Option<Command> {
         let ledger = context.ledger;
         let version = self.edges.common_version().min(ledger.version());
         let is_news = ledger.installed_version() < version.min(self.installations.last_change);
         let rules: Vec<_> = (self.installations.in_turn(ledger))
             .filter(|rule| rule.installed_at.is_none() && rule.first_version <= version)
-            .filter_map(|rule| Some((rule.target(), self.edges.installed_at(rule)?)))
+            .filter_map(|rule| {
+                Some((rule.target(), self.edges.installed_at(rule.target(), rule.first_version)?))
+            })
             .collect();
         (!rules.is_empty() || is_news).then_some(Command::Installed { version, rules })
     }

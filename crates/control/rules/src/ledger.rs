@@ -105,6 +105,7 @@ impl Ledger {
             Command::Enlarge(rules) => self.enlarge(rules, at),
             Command::Acknowledged(rules) => self.acknowledged(rules),
             Command::StoodUntil(rules, until) => self.stood_until(rules, *until, plan),
+            Command::Matched(attacks) => self.attacks.matched(attacks),
             Command::Peaked(rules) => self.peaked(rules, at),
             Command::Narrow(rules) => self.narrow(rules, at, plan),
             Command::Sift(rules) => self.sift(rules, at),

@@ -32,7 +32,7 @@ mod verdict;
 mod view;
 mod warrant;
 
-pub use attack::{Answer, Attack};
+pub use attack::{Answer, Attack, LaterFlood};
 pub use command::{Block, Command, Decision, Decisions, Floods, Refusal, StepTo, Withdrawal};
 pub use decider::{Context, Decider};
 pub use description::{Description, Facet, Part, Parts};

@@ -21,6 +21,7 @@ impl Decider {
             let records = [
                 Self::datings,
                 Self::installations,
+                Self::later_installations,
                 Self::abilities,
                 Self::enlargements,
                 Self::answered_alerts,

@@ -215,16 +215,25 @@ impl Rule {
         self.timeline.push(Step { at, change });
     }
 
-    /// When a plan last gave it to another customer.
-    pub fn reassigned_at(&self) -> Option<Time> {
-        self.timeline.iter().rfind(|step| step.change == Change::Reassigned).map(|step| step.at)
+    /// When a plan gave it to its customer, if what was seen at some time may be an earlier owner's.
+    fn reassigned_since(&self, seen_at: Time) -> Option<Time> {
+        let last = self.timeline.iter().rfind(|step| step.change == Change::Reassigned)?;
+        (seen_at.ms_since(last.at) <= HANDOVER_MS).then_some(last.at)
+    }
+
+    /// When a plan gave it to its customer, if an earlier owner got the flood that proved it.
+    pub fn inherited_at(&self) -> Option<Time> {
+        self.reassigned_since(self.proved_at())
+    }
+
+    /// Itself, if what it says of its flood and of the usual traffic is its customer's to know.
+    pub fn with_own_flood(&self) -> Option<&Self> {
+        self.inherited_at().is_none().then_some(self)
     }
 
     /// Its description, unless that may be of what an earlier owner of its target got.
     pub fn own_description(&self) -> Option<&Description> {
-        let is_own =
-            |it: &&Description| self.reassigned_at().is_none_or(|at| it.at.ms_since(at) > HANDOVER_MS);
-        self.description.as_deref().filter(is_own)
+        self.description.as_deref().filter(|it| self.reassigned_since(it.at).is_none())
     }
 
     /// Moves the acknowledgement, and any step that was proposed before it, to the time of the commit.

@@ -59,6 +59,37 @@ fn each_flood_under_a_standing_rule_is_an_attack_of_its_own_time() {
 }
 
 #[test]
+fn a_flood_that_returns_to_a_kept_rule_has_its_own_time_to_block_and_leaves_the_earlier_record_alone() {
+    for is_renewed in [true, false] {
+        let mut controller = Controller::under_attack();
+        let at = |age| Time::start_of(START + age);
+        let description = floodwall_rules::Description { at: at(1), ..Default::default() };
+        controller.apply(&Command::Describe(vec![(target(), "r1".into(), description)]), at(2));
+        let block = floodwall_rules::Block::new(target(), Class::Syn.into(), None, "ana");
+        controller.apply(&Command::Block(block), at(3));
+        let traffic = |age| seen(Class::Ntp, if matches!(age, 0..10 | 499..510) { 5000 } else { 5 });
+        controller.play(START..START + 70, traffic);
+        controller
+            .apply(&Command::Narrow(vec![(target(), "r1".into(), controller.ledger.version())]), at(70));
+        controller.play(START + 70..START + 320, traffic);
+        controller
+            .apply(&Command::Renew(Vec::from_iter(is_renewed.then(|| (target(), "r1".into())))), at(320));
+        controller.play(START + 320..START + 500, traffic);
+        controller.widen(START + 500);
+        controller.play(START + 500..START + 520, traffic);
+        let head = controller.search(Search::default()).remove(0).head;
+        assert_eq!((head.gist.blocked_at(), head.time_to_block()), (None, None));
+
+        controller.apply(&Command::Matched(vec![(target(), head.id, at(500).plus_ms(450))]), at(520));
+        controller.play(START + 520..START + 530, traffic);
+        let [later, first] = &controller.search(Search::default())[..] else { panic!("not two records") };
+        assert_eq!(later.head.time_to_block(), Some((50, Some(2450))));
+        assert_eq!(first.head.totals.flood, Some((START, START + 9)));
+        assert!(first.details.as_ref().unwrap().story.contains("described"));
+    }
+}
+
+#[test]
 fn the_upper_ends_hold_the_half_seconds_in_which_a_flood_began_and_ended() {
     let mut controller = Controller::under_attack();
     let traffic = |age| match age {

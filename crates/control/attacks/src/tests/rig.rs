@@ -165,6 +165,15 @@ impl Controller {
         });
     }
 
+    /// A flood gets past the standing rule.
+    pub(super) fn widen(&mut self, epoch: Epoch) {
+        let id = self.ledger.rule(target()).unwrap().id().clone();
+        self.decide(epoch, |proof| {
+            let floods = Floods { proof: Some(proof.into()), ..Floods::default() };
+            Decision::Widen { target: target(), id, matching: ClassSet::ALL.into(), floods }
+        });
+    }
+
     pub(super) fn alert(&mut self, target: IpNet, epoch: Epoch) {
         self.decide(epoch, |evidence| Decision::Alert {
             customer: "Acme".into(),

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use floodwall_model::{Action, Crossing, Epoch, Filter, Plan, Plans, RuleId, Time};
+use floodwall_model::{Action, ClassSet, Crossing, Epoch, Filter, Plan, Plans, RuleId, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use super::ALERTS;
 use super::incidents::Incidents;
-use crate::{Attack, Change, EndedBy, EventKind, Ledger, Rule, policy};
+use crate::{Attack, Change, EndedBy, Ending, Event, EventKind, LaterFlood, Ledger, Rule, policy};
 
 /// So many ended attacks are kept for a controller that was away.
 const ENDED: usize = 10_000;
@@ -71,6 +71,18 @@ impl Attacks {
     /// The attack for which a rule or an alert in force stands now.
     pub fn of(&self, rule: &Rule) -> Option<&Arc<Attack>> {
         self.going_on(slot_of(rule)).filter(|attack| attack.rule == *rule.id())
+    }
+
+    /// The attack that an event is about: its customer's latest under that rule, but for the lulls between floods.
+    pub fn of_event(&self, Event { rule, at, .. }: &Event) -> Option<&Arc<Attack>> {
+        let newest = self.newest(slot_of(rule)).into_iter();
+        newest.chain(self.by_change.values().rev()).find(|it| {
+            let is_meant = || match &it.incident {
+                Some(_) => it.incident == rule.incident || it.detected_at() <= *at,
+                None => it.later_flood.is_some() && it.detected_at() <= *at,
+            };
+            it.rule == *rule.id() && it.customer == rule.customer && (it.id == it.rule || is_meant())
+        })
     }
 
     /// Whether some target has changed hands, and its attack has yet to.
@@ -180,6 +192,18 @@ impl Attacks {
         };
         let rivals = Kind::ALL.into_iter().filter(|kind| (*kind == Kind::Sighting) == new.sighting.is_some());
         rivals.filter_map(taken_until).max().unwrap_or(Epoch::MIN)
+    }
+
+    pub(super) fn matched(&mut self, named: &[(IpNet, RuleId, Time)]) {
+        for (target, id, at) in named {
+            let slot = (*target, Kind::Rule);
+            if let Some(mut flood) =
+                self.going_on(slot).filter(|it| it.id == *id).and_then(|it| it.later_flood)
+            {
+                flood.installed_at.get_or_insert(flood.acknowledged_at.max(*at));
+                self.edit(slot, |attack| attack.later_flood = Some(flood));
+            }
+        }
     }
 
     /// Hands some attacks over to their own customers.
@@ -299,16 +323,32 @@ impl Ledger {
         }
     }
 
+    /// An operator's orders can keep a rule long after its incident. A flood that returns then is a new attack, and pages.
+    fn part_from_closed_incident(&mut self, target: IpNet, flooded: ClassSet, at: Time, back_ms: i64) {
+        if let Some(attack) = self.attacks.going_on((target, Kind::Rule)).cloned()
+            && attack.only_ordered_since.is_some()
+            && !flooded.is_empty()
+            && attack.incident.as_ref().is_some_and(|id| !self.is_incident_open(id))
+        {
+            let from = at.plus_ms(-back_ms).max(attack.began_at.plus_ms(1000)).min(at);
+            self.attacks.renew(&[(target, attack.id.clone())], from);
+        }
+    }
+
+    /// Takes the proof of a flood that an operator's standing rule is to match in the next version.
+    pub(super) fn meet_flood(&mut self, target: IpNet, proof: &Crossing, at: Time) {
+        // A new attack gets the seconds that no record has saved yet, which hold its onset.
+        self.part_from_closed_incident(target, proof.classes, at, Ending::PROMPT_MS);
+        let Crossing { span_end, detected_at, .. } = *proof;
+        let (acknowledged_at, version) = (at.max(detected_at), self.version + 1);
+        let flood = LaterFlood { span_end, detected_at, acknowledged_at, version, installed_at: None };
+        self.attacks.edit((target, Kind::Rule), |attack| _ = attack.later_flood.get_or_insert(flood));
+    }
+
     /// Brings the attacks into line with a rule or an alert that has just begun, changed or ended.
     pub(super) fn follow(&mut self, rule: &Rule, at: Time) {
         let slot = slot_of(rule);
-        // An operator's orders can keep a rule long after its incident. A flood that returns then is a new attack, and pages.
-        let lapsed = self.attacks.of(rule).filter(|attack| {
-            attack.only_ordered_since.is_some()
-                && !rule.filter.classes.is_empty()
-                && attack.incident.as_ref().is_some_and(|id| !self.is_incident_open(id))
-        });
-        let lapsed = lapsed.cloned().inspect(|it| self.attacks.renew(&[(it.target, it.id.clone())], at));
+        self.part_from_closed_incident(rule.target(), rule.filter.classes, at, 0);
         let mut attack = self.attacks.of(rule).map(|attack| Attack::clone(attack)).unwrap_or_else(|| {
             self.attacks.unowned.push(slot);
             Attack::begun_by(rule, self.attacks.first_free_second(rule))
@@ -327,7 +367,6 @@ impl Ledger {
         }
         let is_only_ordered = !rule.orders.is_empty() && rule.filter.classes.is_empty();
         attack.only_ordered_since = is_only_ordered.then(|| attack.only_ordered_since.unwrap_or(at));
-        lapsed.inspect(|it| attack.incident.clone_from(&it.incident));
         let incident = attack.incident.clone();
         self.attacks.put(attack);
         match incident.zip(rule.ending.as_ref().map(|it| &it.by)) {

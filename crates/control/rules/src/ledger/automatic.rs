@@ -180,14 +180,19 @@ impl Ledger {
             _ => Change::Widened { added },
         };
         // A flood that returns to a kept rule after its incident is another attack, and is told by its own proof.
-        let incident = self.rule(target).and_then(|rule| self.attacks.of(rule)?.incident.as_ref());
-        let is_another = !incident.is_some_and(|id| self.is_incident_open(id));
+        let attack = self.rule(target).and_then(|rule| self.attacks.of(rule));
+        let is_another =
+            !attack.and_then(|it| it.incident.as_ref()).is_some_and(|id| self.is_incident_open(id));
+        let (proof, began_at) =
+            (floods.proof.as_deref().filter(|_| is_another), attack.map(|it| it.began_at));
+        proof.inspect(|proof| self.meet_flood(target, proof, at));
         self.change(target, at, change, |rule| {
             rule.filter = filter;
             add_crossed(&mut rule.crossed, &floods.crossed);
-            if let Some(proof) = floods.proof.as_deref().filter(|_| is_another && rule.incident.is_some()) {
-                (rule.evidence, rule.description) = (Some(proof.clone()), None);
+            if proof.is_some() && rule.incident.is_some() {
+                (rule.evidence, rule.description) = (proof.cloned(), None);
             }
+            rule.description.take_if(|it| proof.is_some() && Some(it.at) < began_at);
             if floods.is_cover {
                 rule.origin = Origin::Cover;
             }

@@ -161,7 +161,7 @@ impl Incidents {
         }
         let mut id = former.clone();
         if before.is_none_or(|before| before.customer != attack.customer) {
-            id = self.open_for(&attack.customer, attack.target, attack.is_alert, attack.began_at);
+            id = self.open_for(&attack.customer, attack.target, attack.is_alert, attack.detected_at());
             self.by_id.entry(id.clone()).and_modify(|it| it.attacks += 1);
             self.by_id.entry(former.clone()).and_modify(|it| it.attacks -= u64::from(before.is_some()));
             self.moved.extend((id != former).then_some(attack.target));

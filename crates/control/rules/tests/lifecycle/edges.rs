@@ -101,6 +101,29 @@ fn a_dead_edge_that_was_full_keeps_no_flood_from_a_rule() {
 }
 
 #[test]
+fn a_flood_that_meets_a_standing_rule_is_blocked_when_the_last_edge_has_its_matches() {
+    for fails_over in [false, true] {
+        let mut rig = Rig::new();
+        rig.apply(Command::Block(Block::new(net(VICTIM), Class::Syn.into(), None, "ana"))).unwrap();
+        rig.pass(30, &Second::quiet());
+        rig.flood(VICTIM, Class::Udp);
+        if fails_over {
+            rig.restart();
+        }
+        let flood = |rig: &Rig| rig.ledger.attacks().of(&rig.rule(VICTIM)).unwrap().later_flood.unwrap();
+        assert_eq!(flood(&rig).detected_at, rig.now);
+        rig.report_installation("edge-0");
+        rig.report("edge-1", lacking(&[VICTIM]));
+        rig.commit_news();
+        assert_eq!(flood(&rig).installed_at, None);
+        let at = rig.now;
+        rig.report_installation("edge-1");
+        rig.commit_news();
+        assert_eq!(flood(&rig).installed_at, Some(at));
+    }
+}
+
+#[test]
 fn an_end_is_dated_by_its_late_commit_unless_an_edge_had_already_heard_of_it() {
     for (waits, has_heard, is_moved) in [(25, false, true), (25, true, false), (1, false, false)] {
         let mut rig = Rig::flooded();

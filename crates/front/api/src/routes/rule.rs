@@ -5,7 +5,7 @@ use floodwall_model::{
     Action, Bounds, Class, ClassLimit, ClassSet, Epoch, JsonMatch, Level, Limit, Match, Mitigation, Protocol,
     RuleId, Selector, Time, Volume,
 };
-use floodwall_rules::{Attack, Change, EdgeView, EndedBy, Measure, Origin, Unblocked};
+use floodwall_rules::{Attack, Change, EdgeView, EndedBy, LaterFlood, Measure, Origin, Unblocked};
 use ipnet::IpNet;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -451,7 +451,12 @@ pub fn tell(rule: &floodwall_rules::Rule, attack: &Attack) -> String {
             words::matches(&it.matches)
         },
     });
-    let story = Story { answers: answers.collect(), ..Story::recorded(rule) };
+    let mut story = Story { answers: answers.collect(), ..Story::recorded(rule) };
+    if let Some(flood) = attack.later_flood.filter(|_| attack.proved_in(rule).is_some()) {
+        let LaterFlood { detected_at, acknowledged_at, installed_at, .. } = flood;
+        story.rule = Rule { id: attack.id.clone(), detected_at, acknowledged_at, installed_at, ..story.rule };
+        story.timeline.retain(|step| step.at >= attack.began_at);
+    }
     serde_json::to_string(&story).expect("a story has a JSON form")
 }
 
@@ -492,7 +497,7 @@ pub fn for_hooks(rule: &floodwall_rules::Rule) -> serde_json::Value {
         makeup: Makeup,
     }
     let makeup = rule.own_description().map(Makeup::of).unwrap_or_default();
-    let rule = rule.reassigned_at().into_iter().fold(Rule::recorded(rule), Rule::inherited);
+    let rule = rule.inherited_at().into_iter().fold(Rule::recorded(rule), Rule::inherited);
     serde_json::json!(Both { rule, makeup })
 }
 

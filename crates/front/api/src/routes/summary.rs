@@ -95,7 +95,7 @@ impl Brief {
         let mut brief = Self {
             peak: Figure::default(),
             began_at: Time::start_of(head.onset()),
-            outcome: match gist.installed_at {
+            outcome: match gist.blocked_at() {
                 _ if gist.is_outbound => Fate::Outbound,
                 _ if gist.is_alert && gist.is_answered => Fate::UnderWiderRule,
                 _ if gist.is_alert => Fate::NotBlocked,
@@ -142,6 +142,7 @@ impl Brief {
         self.totals.prepend(&earlier.totals);
         self.vectors = ClassSet::from_iter(self.vectors.drain(..).chain(earlier.vectors)).iter().collect();
         (self.began_at, self.incident) = (earlier.began_at, earlier.incident);
+        (self.time_to_block_ms, self.time_to_block_ms_at_most) = (None, None);
     }
 
     /// The largest attack on the customer sorts first.

@@ -1,6 +1,5 @@
 //! A record's head as 0.6.0 stored it.
 
-use floodwall_attacks::Gist;
 use floodwall_model::{ClassSet, Epoch, RuleId, Time, Volume};
 use ipnet::IpNet;
 use rangemap::RangeSet;
@@ -18,6 +17,19 @@ pub(super) struct Head {
     totals: Totals,
     is_abandoned: bool,
     gist: Gist,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Gist {
+    incident: Option<RuleId>,
+    is_alert: bool,
+    is_outbound: bool,
+    is_answered: bool,
+    was_proved: bool,
+    installed_at: Option<Time>,
+    is_simulated: bool,
+    flooded: ClassSet,
+    vectors: ClassSet,
 }
 
 #[derive(Serialize, Deserialize)]

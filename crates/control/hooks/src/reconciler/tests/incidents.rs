@@ -2,7 +2,7 @@ use floodwall_model::{Abilities, Class, Plans, Volume};
 use floodwall_rules::{Measure, Unblocked};
 
 use super::*;
-use crate::message::{Reach, pagerduty};
+use crate::message::{News, Reach, pagerduty};
 
 /// That of a flood which begins as a rig does.
 const FIRST: &str = "i1000000";
@@ -271,7 +271,13 @@ fn a_kept_rules_new_record_pages_nobody_and_its_next_flood_pages_by_its_own_proo
         assert_eq!(told.proved_at(), proof.detected_at);
         assert_eq!(told.evidence, Some(proof));
         let event = Event { sequence: 1, kind: EventKind::Change, at: rig.now, rule: told.clone() };
-        let page = pagerduty(&Subject::page(told), Some(&(event, Reach::All)), "", "");
+        let attack = rig.ledger.attacks().of_event(&event).unwrap();
+        let page = pagerduty(&Subject::page(told), Some(&News::new(event, Reach::All, Some(attack))), "", "");
+        assert_eq!(
+            page["links"][0]["href"],
+            format!("/#/attack?id={}", rig.ledger.attacks().of(told).unwrap().id)
+        );
+        assert_eq!(rig.ledger.incident(told.incident.as_ref().unwrap()).unwrap().began_at, told.proved_at());
         assert_eq!(page["payload"]["severity"], "warning");
         assert!(!page.to_string().contains(&floodwall_config::rate::traffic(told.peak)), "{page}");
     }

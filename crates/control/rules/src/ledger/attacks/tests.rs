@@ -146,7 +146,7 @@ fn hooks_do_not_give_a_flood_that_is_proved_as_its_target_changes_hands_to_the_n
     log.after(1).alert(Class::Udp, 0);
     let told = log.ledger.events_after(0).next().unwrap().rule;
     assert!(
-        told.customer == "acme" || told.reassigned_at().is_some(),
+        told.customer == "acme" || told.inherited_at().is_some(),
         "hooks give bolt the flood that acme got"
     );
 }
