@@ -726,6 +726,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Attacks were in the wrong period's or the wrong customer's report](attacks-in-the-wrong-report.md)
 - [Traffic that was not counted read as none, and a bound as exact](uncounted-traffic-read-as-zero.md)
 - [Shares of a flood were false, or had no margin](false-shares-of-a-flood.md)
+- [A flood that returned to a kept rule had no time to block](returned-flood-had-no-time-to-block.md)
+- [A soak found a customer's attacks in two incidents](soak-took-namesakes-for-one-customer.md)
 - [Pages and the audit log said false things of rules and tokens](false-words-on-rules-and-tokens.md)
 - [A withdrawal that commits late cuts its record short](late-withdrawal-cuts-the-record.md)
 - [An alarm's time overflowed a subtraction](alarm-time-overflowed.md)
