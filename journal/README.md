@@ -31,6 +31,7 @@ the sketch. The files follow the data's path.
 - [Crowded stamps, hindsight and uneven scans](crowded-stamps.md)
 - [What a twin may excuse](strict-twins.md)
 - [What an sFlow agent's backlog may prove](hidden-backlogs.md)
+- [An sFlow agent in arrears](arrears.md)
 - [Caution for a step that no header has shown](unshown-steps.md)
 - [Flows of a few packets](thin-flows.md)
 - [The last survey of exporters, and the pairs that lacked a twin](last-survey.md)

@@ -59,7 +59,7 @@ The pulses passed for an interrupted drain, and the next flood for the repayment
 
 Those floods are owed a block in plain use, while the false block needs a starved agent. Letting counters clear the debt was not tried, since an agent without counters missed 14 of the 24.
 The caution after a drain also follows any short silence whose samples never come, as after such pulses. It was removed with the first rule, and its own share of the misses was not measured.
-The figures for no rule above therefore hold again. `routers/pulses_hide_an_agents_next_flood` guards any further attempt.
+A [narrower rule](arrears.md) has since replaced the first. `routers/pulses_hide_an_agents_next_flood` guards it.
 
 ## A frozen uptime as a path drains (kept)
 

@@ -6,6 +6,8 @@
 
 **Cause.** The pauses became the agent's rhythm, and the samples that it owed were forgotten.
 
-**Fix.** There is none yet. Adding the pauses up to one stop hid floods behind faultless agents, and [was undone](../hidden-backlogs.md#why-both-were-undone).
+**Fix.** What such an agent [owes](../arrears.md) is no evidence when it comes, and its windows are partial. A first fix hid floods behind pulsing traffic, and was undone.
 
-**Test.** `known_issue_a_backlog_from_many_short_pauses_blocks_nobody_and_is_in_no_complete_window`, and `exports/starved_agent_blocks_a_steady_host`.
+**Cost.** A short flood that comes straight out of its own host's pulses [can be missed](../arrears.md#cost), if the agent sends no counters.
+
+**Tests.** `a_backlog_from_many_short_pauses_blocks_nobody` and `exports/starved_agent_blocks_a_steady_host`. `traffic_that_has_come_in_pulses_hides_no_later_flood` guards against the opposite fault.

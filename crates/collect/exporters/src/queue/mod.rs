@@ -10,13 +10,15 @@
 //! - From then on an agent that is behind gains a quarter of the time that passes. If it steadily gains less, three
 //!   quarters of a limit stay under the limit however they are judged.
 //!
-//! [`Unseen`] adds the time that the agent's own clock did not show.
+//! [`Unseen`] adds the time that the agent's own clock did not show, and [`Arrears`] is the backlog of many short pauses.
 
+mod arrears;
 mod backlog;
 mod opening;
 mod stall;
 mod unseen;
 
+use self::arrears::Arrears;
 pub(crate) use self::opening::Opening;
 use self::stall::{Aftermath, Stall};
 pub(crate) use self::unseen::DRAINED;
@@ -161,6 +163,7 @@ pub(crate) struct Queue {
     /// What a stall that has ended with this datagram has misplaced.
     last_misplaced: Option<(Span, bool)>,
     aftermath: Aftermath,
+    pub(crate) arrears: Arrears,
     /// Until then its stamps may overlap those from before a late turn that seemed early.
     crowded_until: Ms,
     /// It was busy before the collector restarted, and has been listened for since then.
@@ -193,6 +196,7 @@ impl Queue {
             stalled: Span::at(LONG_AGO),
             last_misplaced: None,
             aftermath: Aftermath::default(),
+            arrears: Arrears::default(),
             crowded_until: 0,
             expected_since: None,
         }
@@ -402,6 +406,7 @@ impl Queue {
         self.has_stopped |=
             were_due && pause > if self.usual_gap <= EXACT { QUICK } else { self.hold() } + EXACT;
         self.now += pause;
+        self.arrears.observe(heard.samples as f32, pause, self.pace(), self.usual_gap);
         let kept = LATEST / (LATEST + pause as f32);
         self.latest = (self.latest.0 * kept + heard.samples as f32, self.latest.1 * kept + pause as f32);
         self.usual_pause.observe(pause, self.now);

@@ -18,7 +18,7 @@ use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::usual::Rate;
 
 /// An agent that has slowed to this part of its pace since a silence is no longer draining its queue.
-const SLOWED: f32 = 0.6;
+pub(super) const SLOWED: f32 = 0.6;
 /// Under this part of its usual pace, an agent that was stopped may be starved.
 const THIN: f32 = 0.75;
 /// A drain is faster than usual if this part of its samples is.
@@ -32,7 +32,7 @@ const STEP_DOUBT: Ms = 4_500;
 /// Behind slower turns, no flood is promised a block that caution could cost.
 const PROMISED: Ms = 400;
 /// About the samples of a full datagram.
-const DATAGRAM: f32 = 6.0;
+pub(super) const DATAGRAM: f32 = 6.0;
 
 /// Some turns in a row.
 #[derive(Clone, Copy, Default)]
@@ -43,7 +43,7 @@ pub(super) struct Tally {
 }
 
 impl Tally {
-    fn add(&mut self, samples: f32, time: Ms) {
+    pub(super) fn add(&mut self, samples: f32, time: Ms) {
         *self = Self { turns: self.turns + 1, samples: self.samples + samples, time: self.time + time };
     }
 
@@ -53,7 +53,7 @@ impl Tally {
     }
 
     /// Its samples, less what chance may have added.
-    fn fewest(self) -> f32 {
+    pub(super) fn fewest(self) -> f32 {
         self.samples - 2.0 * self.samples.sqrt()
     }
 

@@ -149,6 +149,18 @@ impl Stream {
         taken
     }
 
+    /// If the agent is in arrears, marks their time and returns the datagram with its backlog as suspect.
+    #[inline]
+    fn doubt_arrears(&mut self, datagram: &Datagram, sent: Ms) -> Option<Datagram> {
+        let misplaced = self.queue.arrears.misplaced(sent).filter(|_| !self.timeline.has_stamps())?;
+        self.marks.add(Reason::Stall, misplaced, 0.0);
+        let mut judged = datagram.clone();
+        for record in &mut judged.records {
+            record.is_suspect |= self.queue.arrears.is_backlog(record.dst);
+        }
+        Some(judged)
+    }
+
     fn place<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>)
     where
         F: FnMut(&Flows<'_>),
@@ -162,6 +174,8 @@ impl Stream {
         if datagram.records.is_empty() {
             return;
         }
+        let judged = self.doubt_arrears(datagram, placer.datagram_time());
+        let datagram = judged.as_ref().unwrap_or(datagram);
         let sending = Sending {
             source: self.source,
             header: datagram.header,

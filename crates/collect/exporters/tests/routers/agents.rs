@@ -40,6 +40,12 @@ fn the_end_of_one_flood_is_no_stall_and_does_not_hide_the_next() {
     for_each_seed(0..100, check_flood_after_flood);
 }
 
+#[test]
+#[should_panic(expected = "4 failed")]
+fn known_issue_an_agents_next_flood_is_blocked_though_it_holds_thin_traffic_back() {
+    for_each_seed([1_541, 1_697, 1_724, 1_849].into_iter(), check_flood_after_flood);
+}
+
 pub(crate) fn check_flood_after_flood(dice: &mut Dice) -> Result<(), String> {
     let (hold, usual, first) =
         (dice.pick(&[20, 100, 250]), dice.pick(&[10, 40, 200]), dice.pick(&[300, 1_000, 4_000]));

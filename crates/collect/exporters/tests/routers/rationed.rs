@@ -50,22 +50,28 @@ impl Quota {
         }
         rig
     }
+
+    /// Three quarters of a limit must not cross it, and complete windows must be right.
+    fn check(&self) -> Result<(), String> {
+        let drained = 2 * self.until - FROM;
+        let rig = self.run(drained + 10_000, |_| (self.usual, 0));
+        let crossed = crossed_at(evidence(&rig), self.usual as f64 / 0.75);
+        let is_wrong = |window: &i64| {
+            let counted = rig.counted.iter().filter(|it| it.end / 1_000 == *window).count() as i64;
+            // A steady agent's samples may be 150 ms late.
+            rig.reasons(*window).is_empty() && (counted - self.usual).abs() > self.usual * 15 / 100
+        };
+        match (crossed, (7..drained / 1_000 + 5).find(is_wrong), &rig.reasons(drained / 1_000 + 5)[..]) {
+            (None, None, []) => Ok(()),
+            (at, wrong, lacks) => {
+                Err(format!("blocked {at:?}, wrong {wrong:?}, at last {lacks:?}: {self:?}"))
+            }
+        }
+    }
 }
 
 pub(crate) fn check_innocent(dice: &mut Dice) -> Result<(), String> {
-    let quota = Quota::draw(dice);
-    let drained = 2 * quota.until - FROM;
-    let rig = quota.run(drained + 10_000, |_| (quota.usual, 0));
-    let crossed = crossed_at(evidence(&rig), quota.usual as f64 / 0.75);
-    let is_wrong = |window: &i64| {
-        let counted = rig.counted.iter().filter(|it| it.end / 1_000 == *window).count() as i64;
-        // A steady agent's samples may be 150 ms late.
-        rig.reasons(*window).is_empty() && (counted - quota.usual).abs() > quota.usual * 15 / 100
-    };
-    match (crossed, (7..drained / 1_000 + 5).find(is_wrong), &rig.reasons(drained / 1_000 + 5)[..]) {
-        (None, None, []) => Ok(()),
-        (at, wrong, lacks) => Err(format!("blocked {at:?}, wrong {wrong:?}, at last {lacks:?}: {quota:?}")),
-    }
+    Quota::draw(dice).check()
 }
 
 /// A flood takes the place of the other traffic. Even the part of it that is exported is twice its limit.
@@ -87,9 +93,8 @@ pub(crate) fn check_flood(dice: &mut Dice) -> Result<(), String> {
 }
 
 #[test]
-#[should_panic(expected = "27 failed")]
-fn known_issue_a_backlog_from_many_short_pauses_blocks_nobody_and_is_in_no_complete_window() {
-    for_each_seed(0..60, check_innocent);
+fn a_backlog_from_many_short_pauses_blocks_nobody_and_is_in_no_complete_window() {
+    for_each_seed((0..60).chain([2_242, 2_174]), check_innocent);
 }
 
 #[test]
@@ -98,30 +103,63 @@ fn a_flood_is_blocked_while_the_pauses_go_on() {
 }
 
 /// The agent has no fault. Its traffic comes in dense pulses with a lower mean for a time, and is then even again.
-#[test]
-fn traffic_that_has_come_in_pulses_hides_no_later_flood() {
+/// Returns the cases in which a short flood after that is missed.
+fn missed_after_pulses(
+    (rate, length): (i64, i64),
+    is_victims: bool,
+    has_counters: bool,
+) -> Vec<(i64, i64, i64)> {
     let mut missed = Vec::new();
     for (gap, until) in [(200, 18_000), (500, 18_000), (300, 40_000)] {
         for after in [500, 1_500, 3_000, 4_500, 6_000, 9_000] {
-            for (rate, length) in [(400, 2_000), (300, 1_000)] {
-                let (mut rig, from) = (Rig::with(Format::Sflow, |router| router.period = 10), until + after);
-                for now in rig.now..from + length + 3_000 {
-                    let (router, is_pulse) = (rig.router(), (now - FROM) % (gap + 30) >= gap);
-                    let usual = if (FROM..until).contains(&now) { 6 * usize::from(is_pulse) } else { 1 };
-                    router.others = if now % 10 < 5 { usual } else { 0 };
-                    router.per_second = Some(if (from..from + length).contains(&now) { rate } else { 0 });
-                    rig.run_to(now + 1);
-                }
-                missed.extend(blocked_at(evidence(&rig), 200.0).is_none().then_some((gap, after, rate)));
+            let (mut rig, from) = (Rig::with(Format::Sflow, |router| router.period = 10), until + after);
+            for now in rig.now..from + length + 3_000 {
+                let (router, is_pulse) = (rig.router(), (now - FROM) % (gap + 30) >= gap);
+                let usual = if (FROM..until).contains(&now) { 6 * i64::from(is_pulse) } else { 1 };
+                let flood = if (from..from + length).contains(&now) { rate } else { 0 };
+                router.others = if now % 10 < 5 && !is_victims { usual as usize } else { 0 };
+                router.per_second = Some(flood.max(if is_victims { 100 * usual } else { 0 }));
+                // A datagram with no samples stands for counters.
+                router.sending = if now % 10 == 9 {
+                    usual + flood > 0 || (has_counters && now % 1_000 == 999)
+                } else {
+                    router.sending
+                };
+                rig.run_to(now + 1);
             }
+            missed.extend(blocked_at(evidence(&rig), 200.0).is_none().then_some((gap, until, after)));
         }
     }
-    assert_eq!(missed, []);
+    missed
 }
 
-/// One sends a single datagram between its pauses. The other nearly keeps up, so its pauses become its rhythm.
 #[test]
-#[should_panic(expected = "2 failed")]
-fn known_issue_three_quarters_in_an_agents_pauses_is_not_blocked() {
-    for_each_seed([2_242, 2_174].into_iter(), check_innocent);
+fn traffic_that_has_come_in_pulses_hides_no_later_flood() {
+    assert_eq!(missed_after_pulses((300, 1_000), true, true), []);
+    for is_victims in [false, true] {
+        for has_counters in [false, true] {
+            assert_eq!(missed_after_pulses((400, 2_000), is_victims, has_counters), []);
+            assert_eq!(missed_after_pulses((800, 1_000), is_victims, has_counters), []);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "left: [(500, 18000, 500), (500, 18000, 1500)]")]
+fn known_issue_an_agents_burst_just_after_long_gaps_in_its_traffic_is_blocked() {
+    assert_eq!(missed_after_pulses((300, 1_000), false, true), []);
+}
+
+#[test]
+#[should_panic(expected = "blocked Some")]
+fn known_issue_a_backlog_from_over_a_minute_of_pauses_blocks_nobody() {
+    Quota { timer: 10, grain: 1, pause: 300, runs: 20, until: 75_000, usual: 200, top: 2_000 }
+        .check()
+        .unwrap();
+}
+
+#[test]
+#[should_panic(expected = "3 failed")]
+fn known_issue_an_agent_that_nearly_keeps_up_leaves_complete_windows_right() {
+    for_each_seed([7_705, 7_720, 7_989].into_iter(), check_innocent);
 }

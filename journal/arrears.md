@@ -1,0 +1,49 @@
+# An sFlow agent in arrears
+
+## The problem
+
+An agent that was paused for 300 ms in every 320 got hosts at half of their limit blocked by its backlog. A [first rule](hidden-backlogs.md#pauses-that-add-up-undone) turned the debt into one long stop.
+It was undone, since traffic that merely pulses then hid any flood for many seconds. The two send the same bytes while the pauses last, so the debt cannot be denied. It has to cost less.
+
+## The rule
+
+A stop doubts all samples for a time. But a queue can hold only certain samples, and the rule doubts only those.
+
+- A queue is sent as fast as the agent can. So it is empty once the agent runs for 200 ms at under 0.6 of its speed between the pauses, or wakes with only counters to send.
+- It holds no more than is owed, with a margin for the usual pace being 10% off.
+- It is for the destinations that the agent has been sending, in about their shares. They are told apart in 32 groups.
+
+Samples within the usual pace stay evidence throughout. Windows are partial from the first pause until the debt ends.
+
+## Measurements
+
+These are seeds 7,000 to 7,999 of `CHECKS=rationed,rationed_flood`, which were used while designing. The rows differ in how many samples of a run are within the usual pace.
+
+| believed after a pause | innocent runs that fail | late floods |
+| --- | --- | --- |
+| all, as before | 454 | 0 |
+| the greater of the pause's share and the run's | 3 | 80 |
+| **both, but no more than in any earlier run until the run's own share is greater** | **3, none of them a block** | **0** |
+
+Believing both shares outright left a block in 1 of 60 other seeds, since the first second of the drain then holds too much.
+`worlds::table` for prompt agents, on 100 seeds of each of seven kinds of trouble, is the same in every cell with and without the rule.
+
+## Cost
+
+The opposite fault was staged behind a faultless agent with no counters, with three kinds of pulses and three short floods.
+
+| the flood begins | missed before | missed now |
+| --- | --- | --- |
+| 0.5 to 9 s after the pulses, on another host, of 54 | 2 | 2 |
+| the same, on the pulses' host, of 54 | 0 | 0 |
+| in the pulses or at their very end, on another host, of 27 | 4 | 7 |
+| the same, on the pulses' host, of 27 | 7 | 15 |
+
+The third row's new misses are bursts of 1.5 times among gaps of 300 ms, which are not owed a block. In the last row, the flood is what a drain would send, and in a disturbance nothing is blocked until the two differ.
+Pulsing traffic also makes such an agent's windows partial for up to a minute.
+
+## What remains
+
+After a minute the pauses are taken for the agent's rhythm, and the debt is forgotten. A longer memory would let pulses keep windows partial, and delay their host's floods, for as much longer.
+
+The three runs that fail have a complete window that is over 15% off. Their agents nearly keep up, so that hardly anything is owed when a pause begins.
