@@ -25,6 +25,7 @@ These are seeds 7,000 to 7,999 of `CHECKS=rationed,rationed_flood`, which were u
 | the greater of the pause's share and the run's | 3 | 80 |
 | **both, but no more than in any earlier run until the run's own share is greater** | **3, none of them a block** | **0** |
 
+Of the next 1,000 seeds, one innocent run failed, with no block, and no flood was late.
 Believing both shares outright left a block in 1 of 60 other seeds, since the first second of the drain then holds too much.
 `worlds::table` for prompt agents, on 100 seeds of each of seven kinds of trouble, is the same in every cell with and without the rule.
 

@@ -34,6 +34,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Thin flows got 0.85 times a limit blocked](thin-flows-heap-up.md)
 - [Weak floods in thin flows were late or missed](caution-hid-floods-in-thin-flows.md)
 - [A step back behind uneven scans got 0.75 times a limit blocked](uneven-scans-hide-a-step.md)
+- [A faultless cache with wandering scans hid nine bursts in a row](wandering-scans-hid-bursts.md)
 
 ## sFlow turns and stalls
 

@@ -1,4 +1,4 @@
-"""One-second bursts at 1.5 times a limit are missed behind faultless IPFIX caches whose scans are uneven.
+"""One-second bursts at 1.5 times a limit are blocked behind faultless IPFIX caches whose scans are uneven.
 
 Input: eight IPFIX caches with perfect clocks are each scanned every 0.8 to 1.2 s, with timeouts of 5 and 1 s. Each limit is worth 400
 samples a second. Behind each, twelve hosts get an even 600 samples in one second, one after another. Those are single packets, or

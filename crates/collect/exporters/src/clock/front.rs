@@ -7,6 +7,7 @@
 
 use super::order::Order;
 use super::scale::{Offset, Stamp};
+use super::timer::Timer;
 use super::{EXACT, HARMLESS, LATE_SIGN, STEADY};
 use crate::pace::RecentMax;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -114,8 +115,8 @@ pub(super) struct Front {
     /// By how much a burst may come sooner than the usual pause.
     usual_sooner: Usual,
     soon_at: Ms,
-    /// The pause before the last burst, and by how much one differs from the next.
-    last_pause: Ms,
+    timer: Timer,
+    /// By how much the pause before one burst differs from the next.
     unevenness: Usual,
     most_uneven: RecentMax,
     /// By how much the last datagram left it later than usual.
@@ -165,7 +166,7 @@ impl Front {
             deviation: 0,
             aged: 0,
             soon_at: LONG_AGO,
-            last_pause: 0,
+            timer: Timer::default(),
             unevenness: Usual::new(arrived),
             most_uneven: RecentMax::new(6 * MEMORY, arrived),
             usual_sooner: Usual::new(arrived),
@@ -205,7 +206,8 @@ impl Front {
         let (Ends { latest, earliest, behind, leap, records, .. }, before) = (ends, self.stamp);
         let (pause, advance) = ((arrived - self.arrived).max(0), (latest - before).max(0));
         if 4 * pause > usual_pause {
-            let last = std::mem::replace(&mut self.last_pause, pause);
+            let last = self.timer.last_pause();
+            self.timer.observe(pause);
             self.unevenness.observe((pause - last).abs().min(last), arrived);
             self.most_uneven.observe(self.unevenness.get(), arrived);
             self.end_burst(pause <= usual_pause + STEADY, self.rate() * usual_pause > 2 * SURE * SECOND);
@@ -266,7 +268,7 @@ impl Front {
     /// A path that is catching up brings a timer's bursts `sooner`, and can so hide the front's standing still. A flood
     /// brings full datagrams sooner too, so only bursts of several datagrams count.
     fn observe_deviation(&mut self, sooner: Ms, usual_pause: Ms) {
-        let is_timer = self.rate() * usual_pause > FULL_DATAGRAM * SECOND;
+        let is_timer = self.timer.is_shown && self.rate() * usual_pause > FULL_DATAGRAM * SECOND;
         if is_timer && sooner > self.usual_sooner.get() + HARMLESS + self.leeway() {
             self.soon_at = self.arrived;
         }

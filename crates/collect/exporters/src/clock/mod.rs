@@ -33,6 +33,7 @@ mod scale;
 mod slacks;
 mod slews;
 mod steps;
+mod timer;
 
 use self::band::Band;
 use self::crowding::Crowding;
@@ -388,7 +389,7 @@ impl Clock {
         self.dial.advance(header, now);
         self.front.take_if(|_| runs_back);
         self.observe_ends(header, ends, believable, now);
-        let latest_end = self.observe_flows(ends, ahead, now);
+        let latest_end = self.observe_flows(ends, ahead, arrival);
         if !self.dial.whole_seconds || self.dial.tick_seen_within() <= STEADY {
             self.starting_until = None;
         }
@@ -498,13 +499,19 @@ impl Clock {
     }
 
     /// Returns the latest end of a datagram's flows. Its header is so `late`.
-    fn observe_flows(&mut self, ends: Ends, late: Ms, now: Ms) -> Option<Stamp> {
+    fn observe_flows(
+        &mut self,
+        ends: Ends,
+        late: Ms,
+        Arrival { at: now, lag, .. }: Arrival,
+    ) -> Option<Stamp> {
         let latest = ends.latest()?;
         let is_new = self.front.is_none() && self.placement.filled == LONG_AGO;
         if is_new && self.dial.watched_for() < 2 * SECOND && self.dial.tick_seen_within() > SECOND / 2 {
             self.starting_until = Some(now + FIRST_WAIT);
         }
         let front = self.front.get_or_insert_with(|| Front::new(latest, now));
+        front.order.lag = lag;
         let is_shaken = now <= self.disturbance.shaken_until;
         let proved_late = if late < SECOND && self.estimate.late_since.is_none() { 0 } else { late };
         front.observe(

@@ -23,18 +23,20 @@ pub(super) struct Order {
     gained: (Ms, Ms),
     /// When flows first and last left in an order that no step explains.
     unordered: Span,
+    /// The longest that the router holds a flow. A cache may show its disorder only so often.
+    pub(super) lag: Ms,
 }
 
 impl Order {
     pub(super) fn new(rear: Offset, now: Ms) -> Self {
         let (gained, unordered) = ((LONG_AGO, 0), Span::at(LONG_AGO));
-        Self { rear: [rear; 2], round_began: now, unproved: None, gained, unordered }
+        Self { rear: [rear; 2], round_began: now, unproved: None, gained, unordered, lag: 0 }
     }
 
     pub(super) fn is_kept(&self, now: Ms) -> bool {
         // Once is what a step ahead does too.
         let is_habit = self.unordered.to - self.unordered.from > 2 * ROUND;
-        now - self.unordered.to > if is_habit { HABIT } else { PASSING }
+        now - self.unordered.to > if is_habit { HABIT } else { PASSING + self.lag }
     }
 
     /// By how much a flow that ended this far from its arrival is older than the rear.

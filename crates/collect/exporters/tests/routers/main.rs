@@ -28,6 +28,7 @@ mod recorded;
 mod records;
 mod reordering;
 mod rig;
+mod scans;
 mod senders;
 mod slack;
 mod stalls;

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use floodwall_flow::Format;
 
 use crate::mix::Dice;
-use crate::{caches, cancels, mixes, rationed, worlds};
+use crate::{caches, cancels, mixes, rationed, scans, worlds};
 
 type Check = (&'static str, fn(&mut Dice) -> Result<(), String>);
 
@@ -35,6 +35,7 @@ const OTHERS: &[Check] = &[
     ("rationed_flood", rationed::check_flood),
     ("agent_stalls", cancels::play_agent),
     ("cache_burst", caches::check_burst),
+    ("wandering_scans", scans::check_bursts),
     ("cache_steps", caches::check_cache_that_steps),
     ("uneven_steps", caches::check_uneven_step),
     ("uneven_steps_with_no_twin", caches::check_uneven_step_with_no_twin),
