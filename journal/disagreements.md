@@ -65,12 +65,12 @@ A model-run reading of 0.6.0 found 71 places where the manual, the brief and the
 | Export can be forged, though metrics now need a token | It is a stated part of the design. |
 | Flow caches cannot meet 3 s, and their load is unmeasured | It is open, and in the known issues. |
 | Complete windows are low after unseen loss | It is open, and in the known issues. |
-| The stale banner's limit is not given as 5 s | It is not settled. |
+| The stale banner's limit is not given as 5 s | The manual's words were mended. The page raises it at 4 s, and `browser.test.js` holds it to 5 s. |
 | Blackholes and returning sessions drop trusted sources | [Earlier readings](known-issues-since-0.5.0.md) accepted the FlowSpec gap as unavoidable. |
 | An upgrade from before 0.6.0 can open parts of rules | It is not settled. |
 | A backlog is judged evenly, or by slack | It is not settled. |
 | A long flow is shortened only if 3 s over its timeout | It is not settled. |
-| Outbound alerts have no sources or whole curve | It is not settled. |
+| Outbound alerts have no sources or whole curve | The manual's words were mended. The interface owes only the alert and its `top_sources`, and `more-limits.md` always gave the exception. |
 | A full edge withdraws before it widens | [Earlier readings](known-issues-since-0.5.0.md) accepted the FlowSpec gap as unavoidable. |
 | What five controllers wait for | It is not settled. |
 | A total's first rules are too few | [An earlier reading](known-issues-since-0.5.0.md#a-fourth-reading) found it within what chance allows. |

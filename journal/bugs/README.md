@@ -727,6 +727,12 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Attacks were in the wrong period's or the wrong customer's report](attacks-in-the-wrong-report.md)
 - [Traffic that was not counted read as none, and a bound as exact](uncounted-traffic-read-as-zero.md)
 - [Shares of a flood were false, or had no margin](false-shares-of-a-flood.md)
+- [Under frequent faults, few records had upper ends](few-records-had-upper-ends.md)
+- [A description said that steady routers may be missing](steady-routers-were-said-to-be-missing.md)
+- [After an outbound alert, a flood that was not blocked paged nobody](outbound-page-hid-an-unblocked-flood.md)
+- [A report named the usual traffic as a flood's vector](usual-traffic-was-the-vector.md)
+- [A match that missed a flood still took it for its record](finer-match-took-a-passing-flood.md)
+- [A late end kept its request's date for hooks, and when no edge was heard](late-end-with-no-edge-heard.md)
 - [A flood that returned to a kept rule had no time to block](returned-flood-had-no-time-to-block.md)
 - [A soak found a customer's attacks in two incidents](soak-took-namesakes-for-one-customer.md)
 - [Pages and the audit log said false things of rules and tokens](false-words-on-rules-and-tokens.md)

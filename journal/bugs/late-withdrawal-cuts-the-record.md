@@ -10,6 +10,6 @@
 
 Each controller could have dated the end by itself, but a replayed log has no such time, and the next record would have held the same seconds. Committing every end twice would have moved prompt ends too, whenever the leader died between the two entries.
 
-A hook's event keeps the time of the request. So does the record if the leader hears no edge at the commit. It then ends in mid-flood, so its figures are lower bounds.
+At first, hooks and a leader that heard no edge [kept the time of the request](late-end-with-no-edge-heard.md).
 
 **Test.** `regressions/history/late_withdrawal_cuts_the_record.py`, `an_end_is_dated_by_its_late_commit` and `a_record_lasts_until_its_rules_end_was_committed`.

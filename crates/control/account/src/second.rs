@@ -13,6 +13,7 @@
 //! lower bound, and the upper one is their sum, less the drops that are known to be exported.
 
 use floodwall_model::{Bounds, ByClass, Class, ClassLimit, ClassSet, Volume};
+use floodwall_wire::reading::Export;
 
 use crate::entry::{Counted, Entry, Place};
 use crate::misses::Gauge;
@@ -165,6 +166,33 @@ impl Second {
         self.going_by(|it| it.added.less(it.early))
     }
 
+    /// The same second as two: what the filter hit, and what it spared. Where neither the replicas nor the counters say how a
+    /// class divides, the doubt is in both upper ends.
+    pub fn divided(&self) -> [Self; 2] {
+        let (mut hit, mut spared) = (self.clone(), self.clone());
+        spared.entry.counted.clear();
+        let Some(export) = &self.entry.export else { return [hit, spared] };
+        let (mut parts, mut doubt) = (<[ByClass; 2]>::default(), Volume::ZERO);
+        for (class, seen) in export.own.iter() {
+            let mut least = [seen; 2];
+            if self.in_part().contains(class) {
+                let sure = self.matched(&export.own, class.into());
+                let counted =
+                    self.counters_of(class.into()).map(|it| it.rate.larger(it.added)).sum::<Volume>();
+                let is_known = self.is_counted() && !self.lacks_counters;
+                let most = if is_known { sure.larger(counted + self.passed(seen, self.edges)) } else { seen };
+                least = [sure, seen.less(most)];
+                doubt += seen.less(least[0] + least[1]);
+            }
+            parts.iter_mut().zip(least).for_each(|(part, volume)| part.add(class, volume));
+        }
+        for (second, own) in [&mut hit, &mut spared].into_iter().zip(parts) {
+            let more = export.more.map(|more| more + doubt);
+            second.entry.export = Some(Export { own, more, ..Export::clone(export) }.into());
+        }
+        [hit, spared]
+    }
+
     fn going_by(&self, amount: impl Fn(&Counted) -> Volume) -> Self {
         let mut second = self.clone();
         for it in &mut second.entry.counted {
@@ -298,7 +326,7 @@ impl Second {
     }
 
     /// The classes of which the filter hit some packets and spared others.
-    pub(crate) fn in_part(&self) -> ClassSet {
+    pub fn in_part(&self) -> ClassSet {
         self.stopped.without(self.whole)
     }
 

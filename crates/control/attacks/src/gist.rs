@@ -6,6 +6,8 @@ use floodwall_model::{Class, ClassSet, RuleId, Time, Volume};
 use floodwall_rules::{Attack, LaterFlood, Rule};
 use serde::{Deserialize, Serialize};
 
+use crate::totals::Totals;
+
 /// A vector is one of an attack's own if it has this part of the packets or the bytes of the largest.
 const MAIN_SHARE: f64 = 0.1;
 
@@ -61,10 +63,22 @@ impl Gist {
         self.vectors = self.vectors | older.vectors;
     }
 
-    /// Takes each class's busiest second.
-    pub fn set_vectors(&mut self, peaks: &BTreeMap<Class, Volume>) {
+    /// Takes each class's busiest second. Those lack what only a counter for several classes shows, which may be the most.
+    pub fn set_vectors(&mut self, peaks: &BTreeMap<Class, Volume>, totals: &Totals) {
+        let together = totals.counted_together & self.flooded;
         let own = || peaks.iter().filter(|(class, _)| self.flooded.contains(**class));
-        let minor = own().fold(Volume::ZERO, |most, (_, peak)| most.larger(*peak)).times(MAIN_SHARE);
-        self.vectors = own().filter(|(_, peak)| !peak.within(minor)).map(|(class, _)| *class).collect();
+        let largest = own().fold(Volume::ZERO, |most, (_, peak)| most.larger(*peak));
+        let unnamed =
+            if together.is_empty() { Volume::ZERO } else { totals.peak.less(peaks.values().copied().sum()) };
+        let is_main = |peak: Volume, beside: Volume| !peak.within(largest.larger(beside).times(MAIN_SHARE));
+        let beside = |class| if together.contains(class) { Volume::ZERO } else { unnamed };
+        self.vectors =
+            own().filter(|(class, peak)| is_main(**peak, beside(**class))).map(|(class, _)| *class).collect();
+        if let [protocol] = Vec::from_iter(together.protocols())[..]
+            && (self.vectors & together).is_empty()
+            && is_main(unnamed, Volume::ZERO)
+        {
+            self.vectors = self.vectors | protocol.plain().into();
+        }
     }
 }

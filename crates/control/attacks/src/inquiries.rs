@@ -23,6 +23,8 @@ use crate::recorder::{BATCH, in_force};
 
 /// How long after its detection a flood's onset is asked for. The replicas thin their samples later, and then forget them.
 const ONSET_AGE_MS: std::ops::Range<i64> = 1700..10_000;
+/// Until this long after a second's start, a replica cannot tell a collector that is current in it from one that is behind.
+const VOUCHED_MS: i64 = 2200;
 const ONSETS_AT_ONCE: usize = 64;
 /// The pause between two rounds of the floods that go on.
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(3);
@@ -42,6 +44,11 @@ pub(crate) async fn run(controller: &Handle, mut atlas: Atlas) {
     let inquirer =
         Inquirer { controller, replicas: Replicas::new(Shards(controller.clone())), atlas: atlas.into() };
     tokio::join!(inquirer.follow_onsets(), inquirer.follow_growth());
+}
+
+/// When to ask for the onset of a flood.
+fn due_at(detected_at: Time) -> Time {
+    detected_at.plus_ms(ONSET_AGE_MS.start).max(Time::start_of(detected_at.epoch()).plus_ms(VOUCHED_MS))
 }
 
 impl Inquirer<'_> {
@@ -72,10 +79,9 @@ impl Inquirer<'_> {
             }
             let now = self.controller.now();
             let changed = self.next_attacks(&mut serial, 16 * BATCH).into_iter();
-            waiting.extend(changed.map(|attack| ((attack.detected_at(), attack.id.clone()), attack)));
-            let due =
-                waiting.extract_if(..(now.plus_ms(-ONSET_AGE_MS.start), RuleId::default()), |_, _| true);
-            let due = due.filter(|((onset, _), _)| ONSET_AGE_MS.contains(&now.ms_since(*onset)));
+            waiting.extend(changed.map(|attack| ((due_at(attack.detected_at()), attack.id.clone()), attack)));
+            let due = waiting.extract_if(..(now, RuleId::default()), |_, _| true);
+            let due = due.filter(|(_, attack)| ONSET_AGE_MS.contains(&now.ms_since(attack.detected_at())));
             let rules = due.filter_map(|(_, attack)| {
                 let rule = self.rule_of(&attack).filter(|it| it.description.is_none())?;
                 let first = rule.evidence.as_ref().map(|it| it.span_end);
@@ -162,5 +168,17 @@ impl Inquirer<'_> {
             }));
         }
         news.is_empty() || self.controller.command(Command::Describe(news)).await.is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_onset_is_asked_for_after_the_next_second_has_ended_and_before_a_page_stops_waiting() {
+        for at in (100_000..101_000).map(Time) {
+            assert!(due_at(at).epoch() > at.epoch() + 1 && due_at(at).ms_since(at) < 2500, "{at:?}");
+        }
     }
 }

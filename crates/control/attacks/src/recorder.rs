@@ -131,8 +131,15 @@ impl Open {
             let stopped = if attack.is_alert { self.rule.filter.classes } else { attack.matched_in(epoch) };
             let own = match beside {
                 None => ClassSet::ALL,
-                Some(rule) if attack.is_alert => ClassSet::ALL.without(rule.matched_in(epoch)),
+                Some(rule) if attack.is_alert => {
+                    ClassSet::ALL.without(rule.matched_in(epoch)) | second.in_part()
+                }
                 Some(_) => stopped,
+            };
+            let second = match beside.filter(|_| !second.in_part().is_empty()).map(|_| second.divided()) {
+                Some([_, spared]) if attack.is_alert => spared,
+                Some([hit, _]) => hit,
+                None => second,
             };
             let limits = TargetLimits::of(&self.rule, plans.at(epoch));
             // A reading across a change of hands holds both owners' drops.

@@ -84,7 +84,10 @@ fn combine(
         totals.extend(&curve, began_at.epoch());
         minutes.insert(minute, curve);
     }
-    record.details.iter().for_each(|details| record.head.gist.set_vectors(&details.vectors));
+    record
+        .details
+        .iter()
+        .for_each(|details| record.head.gist.set_vectors(&details.vectors, &record.head.totals));
     Ok((record, minutes))
 }
 

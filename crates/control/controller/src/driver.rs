@@ -159,6 +159,7 @@ impl Driver {
         (self.caught_up, self.has_new_files, self.tentative) = (true, has_new_files, None);
         self.replaying.abort_all();
         self.handle_state();
+        self.decide(|decider, context| decider.handle_lead(self.leadership.is_some(), context));
         self.handle_tick()
     }
 
@@ -200,6 +201,7 @@ impl Driver {
         let leadership = self.standing.borrow_and_update().leadership;
         if std::mem::replace(&mut self.leadership, leadership) != leadership {
             self.committing.abort_all();
+            self.decide(|decider, context| decider.handle_lead(leadership.is_some(), context));
             self.metrics.leads.set(leadership.is_some().into());
             if let Some(leadership) = leadership {
                 self.metrics.elections_won.inc();

@@ -267,7 +267,12 @@ impl Courier {
         pace: &mut Pace,
         controller: &Handle,
     ) -> Option<Vec<Call>> {
-        let mut poll = |ledger: &Ledger| reconciler.poll_calls(ledger, controller.now());
+        let undated_from = controller.glance(|decider, context| decider.undated_from(context.now))?;
+        let mut poll = |ledger: &Ledger| {
+            let mut calls = reconciler.poll_calls(ledger, controller.now());
+            reconciler.hold_back(&mut calls, undated_from);
+            calls
+        };
         controller.peek(&mut poll).first()?;
         if let Err(failure) = self.receiver.check() {
             self.handle_outcome(Err(failure), pace);

@@ -48,7 +48,7 @@ impl Notice {
             id: format!("{}-{}", event.at.0, event.sequence),
             sequence: event.sequence,
             event: format!("{subject}.{kind}"),
-            at: event.at,
+            at: rule.ending.as_ref().map_or(event.at, |it| it.at),
             text: format!("floodwall {subject} {} on {} ({matched}) {verb}", rule.id(), rule.target()),
             rest: json!({ "rule": describe(rule) }),
         }

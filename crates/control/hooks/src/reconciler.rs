@@ -32,7 +32,7 @@ const READ_AHEAD: usize = 1000;
 const UNCARRIED: u64 = 1 << 8;
 /// An incident's digest is its gravity, and a bit for each of the gravest harms of which its page has told.
 const GRAVITY: u64 = 0xff;
-const HARMS: [u64; 2] = [1 << 9, 1 << 10];
+const HARMS: [u64; 3] = [1 << 9, 1 << 10, 1 << 11];
 
 /// What a receiver keeps.
 pub(crate) enum Style {
@@ -199,6 +199,23 @@ impl Reconciler {
             }
         }
         self.next_switches(ledger, now)
+    }
+
+    /// Keeps back the events from the first end of a rule in some version or later. They are read from the ledger again.
+    pub(crate) fn hold_back(&mut self, calls: &mut Vec<Call>, from: u64) {
+        let is_undated = |rule: &Rule| {
+            !rule.is_alert()
+                && rule.ending.as_ref().is_some_and(|it| it.version >= from)
+                && self.takes_event_of(rule)
+        };
+        let Some(first) = self.ahead.iter().position(|event| is_undated(&event.rule)) else { return };
+        let sequence = self.ahead[first].sequence;
+        self.ahead.truncate(first);
+        calls.retain_mut(|call| {
+            let Call::Events(events) = call else { return true };
+            events.retain(|event| event.sequence < sequence);
+            !events.is_empty()
+        });
     }
 
     pub(crate) fn handle_begun(&mut self, call: &Call) {
@@ -393,11 +410,11 @@ impl Reconciler {
             Wish::Wait | Wish::Off => unheard,
         };
         let is_on = rule.is_some();
-        let mut harms_told = heard.filter(|_| was_on).unwrap_or(0) & (HARMS[0] | HARMS[1]);
+        let mut harms_told = heard.filter(|_| was_on).unwrap_or(0) & (HARMS[0] | HARMS[1] | HARMS[2]);
         // A page must not go on saying that a flood is not blocked, or it would also stand for the next that really is not.
         let is_outdated = harms_told & HARMS[0] != 0
             && matches!(subject, Subject::Incident(id) if ledger.is_all_filtered(id));
-        harms_told &= if is_outdated { HARMS[1] } else { harms_told };
+        harms_told &= if is_outdated { !HARMS[0] } else { harms_told };
         let mut untold = self.untold_harm(subject, harms_told, ledger).filter(|_| is_on);
         let is_early = |it: &Rule| it.ending.is_none() && it.is_forerunner(now);
         self.watched.extend(untold.take_if(|it| is_early(it)).map(|_| subject.clone()));
@@ -452,6 +469,8 @@ impl Reconciler {
     }
 
     fn untold_harm(&mut self, subject: &Subject, told: u64, ledger: &Ledger) -> Option<Arc<Rule>> {
+        // An outbound flood must not take the page from one that is not blocked.
+        let told = if told & HARMS[0] == 0 { told } else { told | HARMS[2] };
         let mut untold = self.harmful.get(subject)?.iter().filter(|(bit, _)| told & **bit == 0);
         let found =
             untold.find_map(|(bit, it)| ledger.standing(it.target(), it.id()).filter(|it| harm(it) == *bit));
@@ -498,10 +517,11 @@ impl Reconciler {
     }
 }
 
-/// The bit for a flood that is not blocked, the one for a blackhole, or zero.
+/// The bit for a flood that is not blocked, for a blackhole or for an outbound flood, or else zero.
 fn harm(rule: &Rule) -> u64 {
     match rule.is_alert() {
         _ if rule.ending.is_some() || rule.is_lifted() => 0,
+        true if rule.is_outbound() => HARMS[2],
         true if rule.dropped_by().is_none() => HARMS[0],
         false if rule.filter.step() == Mitigation::Blackhole => HARMS[1],
         _ => 0,

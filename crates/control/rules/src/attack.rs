@@ -140,6 +140,11 @@ impl Attack {
             .or((self.id == self.rule).then_some(self.proved_in))
     }
 
+    /// Whether its target sends it. The other sightings are outside customer space.
+    pub(crate) fn is_outbound(&self) -> bool {
+        self.is_sighting && !self.customer.is_empty()
+    }
+
     /// When its flood was detected, or else when it began.
     pub fn detected_at(&self) -> Time {
         self.later_flood.map_or(self.began_at, |it| it.detected_at)

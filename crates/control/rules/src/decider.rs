@@ -137,6 +137,7 @@ impl Decider {
         let Some(edge) = self.edges.by_name.get_mut(enforcer) else { return };
         let drops = report.drops.as_ref().filter(|drops| drops.is_whole && !edge.has_reported(drops.epoch));
         edge.handle_report(report, context);
+        self.late_ends.handle_installed(enforcer, &report.installed, context.now);
         let Some(drops) = drops.filter(|drops| drops.epoch <= context.now.epoch()) else { return };
         edge.dropped_ahead.clear();
         for dropped in drops.filters.iter().filter(|it| !self.watches.contains_key(&it.target)) {

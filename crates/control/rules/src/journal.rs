@@ -95,7 +95,7 @@ impl Journal {
         }
     }
 
-    /// Only the entry of the log that made an event may change its rule.
+    /// Only the entry of the log that made an event may change its rule, but for the date of an end.
     pub(crate) fn recent_rules(&mut self) -> impl Iterator<Item = &mut Arc<Rule>> {
         self.recent.iter_mut().map(|it| &mut it.rule)
     }

@@ -321,11 +321,11 @@ impl Ledger {
         for rule in
             self.journal.history.iter_mut().rev().filter(|it| named.contains(it.id())).take(named.len())
         {
-            let rule = Arc::make_mut(rule);
-            let ending = rule.ending.iter_mut().map(|it| &mut it.at);
-            ending.chain(rule.timeline.last_mut().map(|it| &mut it.at)).for_each(|at| *at = until.max(*at));
+            Arc::make_mut(rule).postpone_end(until);
             self.attacks.postpone_end(rule, until, plan);
         }
+        let untold = self.journal.recent_rules().filter(|it| it.ending.is_some() && named.contains(it.id()));
+        untold.for_each(|rule| Arc::make_mut(rule).postpone_end(until));
     }
 
     fn peaked(&mut self, rules: &[(IpNet, RuleId, Volume)], at: Time) {

@@ -14,7 +14,7 @@ impl Decider {
     pub fn poll_commands(&mut self, context: Context<'_>) -> Vec<Command> {
         let recounted = std::mem::take(&mut self.recounted);
         // This goes first, so that a target's next attack begins where the last really ended.
-        let mut commands = Vec::from_iter(self.late_ends.commands(context.ledger));
+        let mut commands = Vec::from_iter(self.late_ends.commands(context));
         commands.extend(self.decisions(recounted, context));
         commands.extend(self.dismissals(context));
         if recounted {

@@ -236,6 +236,11 @@ impl Rule {
         self.description.as_deref().filter(|it| self.reassigned_since(it.at).is_none())
     }
 
+    pub(crate) fn postpone_end(&mut self, until: Time) {
+        let ending = self.ending.iter_mut().map(|it| &mut it.at);
+        ending.chain(self.timeline.last_mut().map(|it| &mut it.at)).for_each(|at| *at = until.max(*at));
+    }
+
     /// Moves the acknowledgement, and any step that was proposed before it, to the time of the commit.
     pub(crate) fn redate(&mut self, committed_at: Time) {
         self.acknowledged_at = committed_at;

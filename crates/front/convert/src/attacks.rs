@@ -34,7 +34,7 @@ pub(crate) fn convert(transaction: &WriteTransaction) -> Result {
         let old::Details { story, vectors, .. } = stored(&details, key).unwrap_or_default();
         let story: serde_json::Value = serde_json::from_str(&story).unwrap_or_default();
         let mut head = head(read(key, bytes)?, &story, &curves);
-        head.gist.set_vectors(&vectors);
+        head.gist.set_vectors(&vectors, &head.totals);
         head.gist.incident = head.gist.was_proved.then(|| incidents.of(&head, story["origin"] == "operator"));
         Some(seal(key, &head))
     })?;

@@ -1,7 +1,7 @@
 //! What records and the live figures make of the account.
 
-use floodwall_model::{Action, Class, ClassSet, Plan, Plans, Row};
-use floodwall_rules::Command;
+use floodwall_model::{Action, Class, ClassSet, Plan, Plans, Protocol, Row, Selector};
+use floodwall_rules::{Block, Command, Measure};
 use floodwall_wire::edge::Counting;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -40,7 +40,7 @@ fn an_ended_attack_keeps_its_true_peak_volume_and_seconds() {
 #[test]
 fn each_flood_under_a_standing_rule_is_an_attack_of_its_own_time() {
     let mut controller = Controller::new();
-    let block = floodwall_rules::Block::new(target(), ClassSet::ALL, None, "ana");
+    let block = Block::new(target(), ClassSet::ALL, None, "ana");
     controller.apply(&Command::Block(block), Time::start_of(START));
     for minute in (START..START + 900).step_by(60) {
         let is_flooded = |age| matches!(age, 100..110 | 200..210 | 600..610);
@@ -65,7 +65,7 @@ fn a_flood_that_returns_to_a_kept_rule_has_its_own_time_to_block_and_leaves_the_
         let at = |age| Time::start_of(START + age);
         let description = floodwall_rules::Description { at: at(1), ..Default::default() };
         controller.apply(&Command::Describe(vec![(target(), "r1".into(), description)]), at(2));
-        let block = floodwall_rules::Block::new(target(), Class::Syn.into(), None, "ana");
+        let block = Block::new(target(), Class::Syn.into(), None, "ana");
         controller.apply(&Command::Block(block), at(3));
         let traffic = |age| seen(Class::Ntp, if matches!(age, 0..10 | 499..510) { 5000 } else { 5 });
         controller.play(START..START + 70, traffic);
@@ -393,6 +393,57 @@ fn a_rule_and_an_alert_on_one_target_share_no_packet() {
     assert_eq!(totals(&controller), [("Acme".into(), Some(10), 30_000), ("Acme".into(), Some(20), 40_000)]);
 }
 
+fn with_order(selector: Selector) -> Controller {
+    let (mut controller, measures) = (Controller::new(), vec![Measure::Match { selector, action: None }]);
+    let block = Block { measures, ..Block::new(target(), ClassSet::NONE, None, "ana") };
+    controller.apply(&Command::Block(block), Time::start_of(START));
+    controller
+}
+
+#[test]
+fn an_alert_gets_what_a_finer_match_on_its_target_lets_through_and_nothing_that_it_drops() {
+    for hit in [0, 2000] {
+        let selector = Selector { dst_port: Some((19, 19)), ..Selector::whole(Protocol::Udp) };
+        let mut controller = with_order(selector);
+        let traffic = |age| match age {
+            10..20 => {
+                Traffic { seen: vec![(Class::Ntp, 3000 + hit)], ..dropped(Protocol::Udp.classes(), hit) }
+            }
+            _ => Traffic::default(),
+        };
+        controller.counting = [Counting::Exported; 2];
+        controller.play(START..START + 10, traffic);
+        controller.alert(target(), START + 10);
+        controller.play(START + 10..START + 40, traffic);
+        let rule = ("Acme".into(), (hit > 0).then_some(10), 10 * hit);
+        assert_eq!(totals(&controller), [("Acme".into(), Some(10), 30_000), rule]);
+    }
+}
+
+#[test]
+fn usual_traffic_is_no_vector_of_a_flood_that_only_its_protocols_counter_shows() {
+    let mut controller = with_order(Selector::whole(Protocol::Udp));
+    let flood = |_| Traffic { seen: vec![(Class::Tcp, 100)], ..dropped(Protocol::Udp.classes(), 2500) };
+    controller.play(START..START + 30, flood);
+    assert_eq!(controller.search(Search::default())[0].head.gist.vectors, Class::Udp.into());
+}
+
+#[test]
+fn a_second_that_nobody_reported_leaves_only_lower_ends_which_hold_with_or_without_a_pulse_in_it() {
+    let [calm, pulsed, unheard] = [Some(0), Some(900_000), None].map(|in_gap| {
+        let mut controller = Controller::under_attack();
+        controller.hear(START..START + 40);
+        in_gap.inspect(|count| controller.play(START + 40..START + 41, |_| seen(Class::Ntp, *count)));
+        controller.hear(START + 41..START + 80);
+        controller.end(START + 80);
+        controller.get(1).head
+    });
+    assert_eq!([&calm, &pulsed, &unheard].map(Head::is_complete), [true, true, false]);
+    assert_eq!([&calm, &pulsed, &unheard].map(|it| it.totals.peak.packets), [5000, 900_000, 5000]);
+    assert_eq!([&calm, &pulsed, &unheard].map(|it| it.totals.volume().packets), [100_000, 900_000, 100_000]);
+    assert_eq!([&calm, &pulsed, &unheard].map(|it| it.totals.flood_seconds()), [20, 41, 20].map(Some));
+}
+
 #[test]
 fn each_second_is_judged_by_the_limit_of_its_time() {
     let mut controller = Controller::under_attack();
@@ -518,7 +569,7 @@ fn a_record_lasts_until_its_rules_end_was_committed_whichever_copy_heard_of_that
 fn an_operators_rule_has_no_peak_from_calm_seconds_before_it() {
     let mut controller = Controller::new();
     controller.play(START..START + 40, |age| seen(Class::Ntp, if age < 10 { 900 } else { 5 }));
-    let block = floodwall_rules::Block::new(target(), ClassSet::ALL, None, "ana");
+    let block = Block::new(target(), ClassSet::ALL, None, "ana");
     controller.apply(&Command::Block(block), Time::start_of(START + 40));
     controller.play(START + 40..START + 60, |_| seen(Class::Ntp, 5));
     let totals = controller.search(Search::default()).remove(0).head.totals;
@@ -550,7 +601,7 @@ fn a_flood_that_crosses_a_built_in_limit_just_before_its_own_is_one_attack_with_
 #[test]
 fn a_flood_that_is_exported_late_is_its_alerts_and_not_that_of_a_rule_which_let_it_through() {
     let mut controller = Controller::new();
-    let block = floodwall_rules::Block::new(target(), Class::Syn.into(), None, "ana");
+    let block = Block::new(target(), Class::Syn.into(), None, "ana");
     controller.apply(&Command::Block(block), Time::start_of(START));
     controller.alert(target(), START + 20);
     controller

@@ -562,3 +562,19 @@ fn a_receiver_ends_in_step_whatever_becomes_of_the_leaders() {
 }
 
 mod incidents;
+
+#[test]
+fn an_end_that_is_held_back_is_told_with_the_date_of_its_commit() {
+    let mut rig = Rig::of(|| Style::Events(1));
+    rig.flood(HOST, &[]);
+    rig.withdraw(HOST);
+    rig.step(true);
+    let mut calls = rig.reconciler.poll_calls(&rig.ledger, rig.now);
+    rig.reconciler.hold_back(&mut calls, rig.ledger.version());
+    assert!(calls.is_empty());
+    let committed_at = rig.now.plus_ms(25_000);
+    rig.apply(Command::StoodUntil(vec![HOST.into()], committed_at));
+    let [Call::Events(events)] = &rig.step(true)[..] else { panic!("no end") };
+    let json = crate::notice::Notice::of(&events[0], |_| serde_json::Value::Null).json();
+    assert!(json.contains(&format!(r#""event":"rule.end","at":{}"#, committed_at.0)), "{json}");
+}

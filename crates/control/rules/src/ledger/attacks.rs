@@ -372,7 +372,9 @@ impl Ledger {
         match incident.zip(rule.ending.as_ref().map(|it| &it.by)) {
             Some((id, EndedBy::Operator { .. })) => self.attacks.incidents.handle_withdrawal(&id, at),
             Some((_, EndedBy::Replaced(_))) => {}
-            Some((id, _)) if rule.is_alert() => self.attacks.incidents.handle_unanswered(&id),
+            Some((id, _)) if rule.is_alert() && !rule.is_outbound() => {
+                self.attacks.incidents.handle_unanswered(&id)
+            }
             _ => {}
         }
         if rule.is_alert() {

@@ -27,6 +27,7 @@ const CROWD_MS: i64 = 600_000;
 /// How much an attack needs a person.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Gravity {
+    /// It is filtered, or its target only sends it.
     Filtered,
     Diverted,
     /// It is not blocked, or its target is blackholed.
@@ -77,6 +78,7 @@ type Holder = (Reverse<Gravity>, Time, IpNet, RuleId);
 
 fn holder(attack: &Attack) -> Option<Holder> {
     let gravity = match attack.answer().map(|answer| answer.step) {
+        _ if attack.is_outbound() => Gravity::Filtered,
         _ if attack.is_alert && !attack.is_dropped() => Gravity::Critical,
         _ if attack.is_alert => Gravity::Filtered,
         Some(Mitigation::Blackhole) => Gravity::Critical,
@@ -256,11 +258,15 @@ impl Ledger {
             .is_some_and(|open| **open == *id)
     }
 
-    /// Whether rules have replaced all of its alerts, and none of them is a blackhole.
+    /// Whether rules have replaced all of its alerts but the outbound ones, and none of them is a blackhole.
     pub fn is_all_filtered(&self, incident: &str) -> bool {
-        let holders = self.attacks.incidents.holders.get(incident).map_or(0, BTreeSet::len);
-        self.incident(incident).is_some_and(|it| it.unanswered == 0 && it.rules == holders as u64)
-            && self.gravity_of(incident).is_some_and(|it| it < Gravity::Critical)
+        let holders = self.attacks.incidents.holders.get(incident).into_iter().flatten();
+        let inbound =
+            holders.filter(|(.., target, id)| self.sighting(*target).is_none_or(|it| it.id() != id));
+        self.gravity_of(incident).is_some_and(|it| it < Gravity::Critical)
+            && self
+                .incident(incident)
+                .is_some_and(|it| it.unanswered == 0 && it.rules == inbound.count() as u64)
     }
 
     /// That of its gravest attack that goes on.

@@ -124,6 +124,67 @@ fn a_flood_that_meets_a_standing_rule_is_blocked_when_the_last_edge_has_its_matc
 }
 
 #[test]
+fn a_late_end_is_dated_by_what_the_edges_say_afterwards_if_none_was_heard_at_its_commit() {
+    // When an edge had the end, in seconds from the request, and whether it remembers the version before.
+    for (heard_after, remembers, ended_after) in [(27, true, 25), (20, true, 0), (0, true, 0), (27, false, 0)]
+    {
+        for restarts in [false, true] {
+            let mut rig = Rig::flooded();
+            rig.pass(3, &Second::quiet());
+            let (withdrawal, asked_at, version) =
+                (withdraw(&rig.rule(VICTIM), 300), rig.now, rig.ledger.version());
+            let silence = Second::quiet().dropped([None; 2]);
+            rig.pass(25, &silence);
+            rig.ledger.apply(&withdrawal, asked_at, &rig.plan).unwrap();
+            if restarts {
+                rig.restart();
+            }
+            rig.stall(0);
+            rig.apply(Command::HandOver).unwrap();
+            rig.pass(2, &silence);
+            for (edge, seconds) in [("edge-0", 27), ("edge-1", heard_after)] {
+                let past =
+                    [(version, asked_at.plus_ms(-3000)), (version + 1, asked_at.plus_ms(1000 * seconds))];
+                rig.recount(edge, &past[usize::from(!remembers)..]);
+                rig.commit_news();
+            }
+            let told = rig.ledger.events_after(0).last().unwrap().rule;
+            let ends = [rig.ledger.history().next().unwrap(), &told].map(|it| it.ending.as_ref().unwrap().at);
+            assert_eq!(
+                ends,
+                [asked_at.plus_ms(1000 * ended_after); 2],
+                "{heard_after} s, {remembers}, {restarts}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_leader_that_hears_no_edge_dates_only_its_own_late_commit_and_hooks_wait_briefly_for_that() {
+    for was_deposed in [false, true] {
+        let mut rig = Rig::flooded();
+        rig.win_election();
+        let (withdrawal, asked_at) = (withdraw(&rig.rule(VICTIM), 300), rig.now);
+        let silence = Second::quiet().dropped([None; 2]);
+        rig.pass(25, &silence);
+        rig.ledger.apply(&withdrawal, asked_at, &rig.plan).unwrap();
+        let expected = if was_deposed { asked_at } else { rig.now };
+        let told = |rig: &Rig| {
+            let rule = rig.ledger.events_after(0).last().unwrap().rule;
+            rule.ending.as_ref().filter(|it| it.version < rig.decider.undated_from(rig.now)).map(|it| it.at)
+        };
+        assert_eq!(told(&rig), None);
+        rig.pass(1, &silence);
+        assert_eq!(told(&rig), None);
+        if was_deposed {
+            rig.win_election();
+        }
+        rig.pass(4, &silence);
+        assert!((0..500).contains(&told(&rig).unwrap().ms_since(expected)));
+    }
+}
+
+#[test]
 fn an_end_is_dated_by_its_late_commit_unless_an_edge_had_already_heard_of_it() {
     for (waits, has_heard, is_moved) in [(25, false, true), (25, true, false), (1, false, false)] {
         let mut rig = Rig::flooded();

@@ -574,6 +574,15 @@ impl Rig {
         self.hear_edge(edge, &EdgeReport::default());
     }
 
+    /// An edge tells a controller that was away when it had each version.
+    pub(crate) fn recount(&mut self, edge: &str, installed: &[(u64, Time)]) {
+        self.hear_edge(edge, &EdgeReport { installed: installed.into(), ..EdgeReport::default() });
+    }
+
+    pub(crate) fn win_election(&mut self) {
+        self.decider.handle_lead(true, context!(self));
+    }
+
     pub(crate) fn large(&self) -> Vec<IpNet> {
         self.ledger.filters().filter(|it| it.seniority.is_large()).map(|it| it.target).collect()
     }

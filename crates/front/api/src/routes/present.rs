@@ -19,7 +19,7 @@ pub(crate) fn some_of(names: &[impl ToString]) -> String {
     if names.len() > NAMED { format!("{named} and {} more", names.len() - NAMED) } else { named }
 }
 
-/// The level of the limit on all of a rule's target.
+/// The level of the limit on all classes by which a rule's load is measured.
 fn level(rule: &floodwall_rules::Rule) -> Level {
     let target = rule.target();
     let by_length = match floodwall_model::subnet_of(target.addr()) {
@@ -27,7 +27,8 @@ fn level(rule: &floodwall_rules::Rule) -> Level {
         subnet if subnet.contains(&target) => Level::Subnet,
         _ => Level::Prefix,
     };
-    rule.evidence.as_ref().map_or(by_length, |crossing| crossing.level)
+    let own = rule.evidence.as_ref().map_or(by_length, |crossing| crossing.level);
+    if rule.is_for_total() { Level::Customer } else { own }
 }
 
 /// What one controller knew of the edges at one moment.

@@ -306,6 +306,36 @@ fn a_blackhole_is_told_even_after_a_flood_that_was_not_blocked() {
 }
 
 #[test]
+fn an_outbound_flood_neither_stands_for_a_flood_that_is_not_blocked_nor_takes_its_page() {
+    for order in [[true, false], [false, true]] {
+        for mut rig in pager_and_chat() {
+            let mut row = rig.plan.customers.rows()[0].clone();
+            row.limits.extras.get_or_insert_default().outbound = Some(Limit { pps: 1, bps: 1 });
+            rig.plan.customers = vec![row].into();
+            let mut told = Vec::new();
+            for is_outbound in order {
+                if is_outbound {
+                    let proof = Crossing { level: Level::Outbound, ..rig.evidence(HOST) };
+                    rig.apply(Command::Sight(vec![floodwall_rules::Sighting {
+                        proof,
+                        top_sources: Vec::new(),
+                    }]));
+                } else {
+                    rig.alert("198.18.1.1/32");
+                }
+                for call in (0..3).flat_map(|_| rig.step(true)) {
+                    let Call::Switch(Switch { rule: Some(rule), .. }) = call else { continue };
+                    told.push(rule.is_outbound());
+                }
+            }
+            assert_eq!(told, order[..1 + usize::from(order[0])]);
+            rig.fail_over();
+            rig.expect(&[]);
+        }
+    }
+}
+
+#[test]
 fn a_flood_that_is_not_blocked_is_told_even_after_a_blackhole() {
     for mut rig in pager_and_chat() {
         rig.apply(Command::Abilities(Abilities::ALL));
