@@ -125,6 +125,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 [Choosing a rule](../choosing-a-rule.md) has the design.
 
+- [Usual traffic stepped a rule up to a blackhole](usual-traffic-stepped-a-rule-up.md)
 - [Holding detection to a plain reference](detection-against-a-reference.md)
 - [A cache's first 50 ms of host floods were taken for a carpet](first-scan-taken-for-a-carpet.md)
 - [A /24's former shard blocked all of it for floods on single addresses](former-shard-blocked-a-subnet.md)

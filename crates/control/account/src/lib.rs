@@ -17,6 +17,7 @@ mod intake;
 mod misses;
 mod second;
 mod shown;
+mod size;
 mod spans;
 mod totals;
 mod verdict;
@@ -40,6 +41,7 @@ use crate::edges::Edges;
 pub use crate::effect::Effect;
 pub use crate::misses::Miss;
 pub use crate::second::{Load, Second};
+pub use crate::size::Stepping;
 pub use crate::verdict::{Ceiling, Terms, Verdict};
 
 /// A router, collector or edge that has been missing for this many seconds no longer holds any rule.

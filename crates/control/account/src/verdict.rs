@@ -72,7 +72,7 @@ pub(crate) fn reaches(volume: Volume, limit: Limit) -> bool {
 }
 
 /// The most that a flood has been in a second, whether that was proved, dropped or exported.
-fn peak(terms: &Terms, book: &Book) -> Volume {
+pub(crate) fn peak(terms: &Terms, book: &Book) -> Volume {
     let exported = book.carriers.as_ref().map_or(0, |known| known.peaks[1]);
     terms.peak.times((exported as f64 / terms.peak.packets.max(1) as f64).max(1.0))
 }
@@ -276,29 +276,5 @@ impl Account {
             let hidden = unexported.less(second.counted_of(shown));
             (!reaches(unexported, wide.limit)).then_some((wider, hidden))
         })
-    }
-
-    /// The most that a rule's flood can have been in a second, or `None` if anything could hide it.
-    pub fn flood_at_most(&self, target: IpNet, epoch: Epoch, terms: &Terms) -> Option<Volume> {
-        let book = self
-            .books
-            .get(&target)
-            .filter(|book| book.silent_carriers(epoch, &self.edges).next().is_none())?;
-        let second =
-            Some(book.second(epoch, &self.edges)).filter(|second| second.entry.uncounted.is_none())?;
-        let export = second.entry.export.as_ref()?;
-        Some(
-            second.most(&export.judged, terms.flooded, Volume::ZERO)
-                + peak(terms, book).times(export.lacking?.into()),
-        )
-    }
-
-    /// The least that it was. Under a blackhole, that includes the other traffic in the same counters.
-    pub fn flood_at_least(&self, target: IpNet, epoch: Epoch, terms: &Terms) -> Volume {
-        let second = self.second(target, epoch);
-        second
-            .offered(terms.flooded)
-            .least
-            .larger(second.least(&ByClass::default(), ClassSet::ALL, |it| it.place != Place::InnerRow))
     }
 }

@@ -4,8 +4,8 @@
 //! bound, since a stronger step often hides its own flood: what is missing counts as it does for a
 //! [quiet second](crate::quiet). Nothing here is on the way to a rule's first filter.
 
-use floodwall_account::{Account, DUE_SECONDS, Terms};
-use floodwall_model::{Abilities, Epoch, Escalation, Filter, Mitigation, Row, Threshold, Volume};
+use floodwall_account::{Account, DUE_SECONDS, Stepping, Terms};
+use floodwall_model::{Abilities, ClassSet, Epoch, Escalation, Filter, Mitigation, Row, Threshold, Volume};
 
 use crate::verdict::obstacle;
 use crate::{Context, Measure, Order, Rule, order};
@@ -17,6 +17,14 @@ const RECENT_SECONDS: Epoch = 10;
 /// It must be under the size for this many seconds in a row, and by a fifth, or routes would flap.
 const DOWN_SECONDS: Epoch = 30;
 
+fn stepping(filter: &Filter, orders: &[Order]) -> Stepping {
+    let ordered = orders.iter().fold(ClassSet::NONE, |all, order| match order.measure {
+        Measure::Match { selector, action: None } => all | selector.classes(),
+        _ => all,
+    });
+    Stepping { proved: filter.classes, ordered, step: filter.step() }
+}
+
 /// The steps that a rule may take in a row. Only a flood, or an order that follows the row, takes the row's.
 pub(crate) fn steps(
     row: &Row,
@@ -25,8 +33,7 @@ pub(crate) fn steps(
     orders: &[Order],
     abilities: Abilities,
 ) -> Escalation {
-    let follows_row = !filter.classes.is_empty()
-        || orders.iter().any(|order| matches!(order.measure, Measure::Match { action: None, .. }));
+    let follows_row = !stepping(filter, orders).classes().is_empty();
     let mut steps = match follows_row {
         true => row.escalation.for_action(row.action).for_flood(filter.fingerprint.as_deref()),
         false => Escalation::NONE,
@@ -69,8 +76,11 @@ pub(crate) fn due_step(
         return Some((nearest(steps, step), Volume::ZERO));
     }
     steps.divert.size().or(steps.blackhole.size())?;
-    let size = |epoch| account.flood_at_least(target, epoch, terms);
-    let recent: Vec<_> = (now - RECENT_SECONDS..now).map(size).collect();
+    let stepping = stepping(&rule.filter, &rule.orders);
+    let size = |epoch| account.flood_at_least(target, epoch, terms, stepping);
+    // What was hit before that is an earlier rule's.
+    let first = (now - RECENT_SECONDS).max(rule.acknowledged_at.epoch());
+    let recent: Vec<_> = (first..now).map(size).collect();
     let lasting = recent.windows(UP_SECONDS).map(|run| run.iter().fold(run[0], |a, b| a.zip(*b, u64::min)));
     let up = lasting.map(|size| (steps.step_for(size), size)).max_by_key(|(step, _)| step.strength());
     if let Some(up) =
@@ -85,8 +95,9 @@ pub(crate) fn due_step(
         return None;
     }
     let newest = (due.end..now).map(size).fold(Volume::ZERO, Volume::larger);
-    let most =
-        due.try_fold(newest, |most, epoch| Some(most.larger(account.flood_at_most(target, epoch, terms)?)))?;
+    let most = due.try_fold(newest, |most, epoch| {
+        Some(most.larger(account.flood_at_most(target, epoch, terms, stepping)?))
+    })?;
     let down = steps.step_for(most.times(1.25));
     (down.strength() < step.strength()).then_some((down, most))
 }

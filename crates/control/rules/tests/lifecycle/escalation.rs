@@ -1,8 +1,10 @@
 //! A rule's steps between filter, diversion and blackhole.
 
 use floodwall_model::Mitigation::{Blackhole, Divert, Filter};
-use floodwall_model::{Abilities, Action, Class, ClassSet, Escalation, Mitigation, Row, Threshold};
-use floodwall_rules::{Block, Command, Measure};
+use floodwall_model::{
+    Abilities, Action, Class, ClassSet, Crossing, Escalation, Fingerprint, Mitigation, Row, Threshold,
+};
+use floodwall_rules::{Block, Command, Measure, Withdrawal};
 
 use crate::rig::*;
 
@@ -172,4 +174,54 @@ fn an_order_by_consent_does_not_erase_a_forced_one() {
     }
     rig.replan(|plan| plan.customers = rows().into());
     assert_eq!(rig.rule(VICTIM).filter.step(), Mitigation::Blackhole);
+}
+
+fn order(rig: &mut Rig, text: &str, action: Option<Action>) {
+    let measures = vec![Measure::Match { selector: text.parse().unwrap(), action }];
+    rig.apply(Command::Block(Block { measures, ..Block::new(net(VICTIM), ClassSet::ALL, None, "bob") }))
+        .unwrap();
+}
+
+#[test]
+fn only_what_an_order_that_follows_the_row_hits_steps_its_rule_up() {
+    for (dropped, class) in [("tcp dst-port 23", Class::Tcp), ("tcp", Class::Tcp), ("icmp", Class::Udp)] {
+        let mut rig = accepting(STEPS, Action::Drop);
+        order(&mut rig, dropped, Some(Action::Drop));
+        order(&mut rig, "udp dst-port 19", None);
+        let usual = Second::seen(&[(class, 500 * LIMIT)]);
+        let usual = if dropped == "tcp" { usual.dropped([Some(500 * LIMIT), Some(0)]) } else { usual };
+        assert_eq!(step_after(&mut rig, 10, &usual), Filter, "{dropped}");
+        let hit = Second { hit: vec![(Class::Udp, packets(500 * LIMIT))], ..seen(500) };
+        assert_eq!(step_after(&mut rig, 7, &hit), Blackhole, "{dropped}");
+        assert_eq!(
+            step_after(&mut rig, 37, &Second::seen(&[(Class::Tcp, 500 * LIMIT)])),
+            Filter,
+            "{dropped}"
+        );
+    }
+}
+
+#[test]
+fn what_a_fingerprint_spares_adds_to_its_floods_size_only_beyond_the_limit() {
+    let blackhole = Threshold::Above(floodwall_model::Limit { pps: 3 * LIMIT / 2, bps: u64::MAX });
+    let mut rig = accepting(Escalation { blackhole, ..Escalation::NONE }, Action::Drop);
+    let selectors = vec!["udp length 900".parse().unwrap()];
+    let fingerprint = Fingerprint { selectors, ..Fingerprint::coarse(1, ClassSet::NONE) };
+    rig.hear(Crossing { fingerprint: Some(fingerprint.into()), ..rig.crossing(VICTIM, Class::Udp) });
+    rig.lead();
+    let hit = vec![(Class::Udp, packets(11 * LIMIT / 10))];
+    assert_eq!(step_after(&mut rig, 10, &Second { hit, ..seen(2) }), Filter);
+    assert_eq!(step_after(&mut rig, 7, &seen(3)), Blackhole);
+}
+
+#[test]
+fn a_withdrawn_rules_drops_do_not_step_the_next_rule_up() {
+    let mut rig = flooded();
+    assert_eq!(step_after(&mut rig, 9, &seen(500).dropped([Some(500 * LIMIT), Some(0)])), Blackhole);
+    let (id, by, comment) = (rig.rule(VICTIM).id().clone(), "bob".into(), String::new());
+    rig.apply(Command::Withdraw(Withdrawal { id, suppress_seconds: 1800, revision: None, by, comment }))
+        .unwrap();
+    rig.pass(2, &seen(500));
+    order(&mut rig, "udp dst-port 19", None);
+    assert_eq!(step_after(&mut rig, 10, &seen(500)), Filter);
 }
