@@ -12,7 +12,7 @@ packet's own header, and is left as it was.
 
 Adding `fragment` to every reflection would drop the victim's innocent fragments for an NTP flood of small packets.
 
-**What remains.** Fragments cut much smaller, by an exporter that tracks them, still pass. Their records are the same bytes as those of small whole answers, where a `fragment` rule would drop innocent traffic. Only an edge's word on what still passes could tell them apart, and that would be a new feature.
+**What remained.** Fragments that are cut much smaller still passed, which was [fixed later](flow-caches-blur-a-flood.md) for pmacct.
 
 **Tests.** `a_reflection_brings_fragments_along_if_its_records_may_hide_them` in `crates/collect/collector/tests/streams/fragments.rs`
 failed before. `regressions/routers/pmacct_fragments_pass_the_filter.py` shows it on real processes.

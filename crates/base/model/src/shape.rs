@@ -37,6 +37,8 @@ pub struct Headers {
     pub may_count_more: bool,
     pub tcp_flags: Option<u8>,
     pub fragment: Fragment,
+    /// Their router is known to report later fragments under these ports, so packets of any length may be such.
+    pub tracks_fragments: bool,
     pub blend: Blend,
     /// The SNMP index of the interface by which they came in.
     pub interface: Option<u32>,
@@ -77,6 +79,7 @@ const FRAGMENT_SHIFT: u32 = 6;
 const BLEND_SHIFT: u32 = 8;
 const MAY_COUNT_LINK: u16 = 1 << 10;
 const MAY_COUNT_MORE: u16 = 1 << 11;
+const TRACKS_FRAGMENTS: u16 = 1 << 12;
 
 /// Ethernet's header, with twelve bytes of tags, labels and checksum.
 pub const LINK_BYTES: u16 = 26;
@@ -111,6 +114,7 @@ impl From<Headers> for Shape {
                 | bit(tcp_flags.is_some(), FLAGS)
                 | bit(headers.may_count_link, MAY_COUNT_LINK)
                 | bit(headers.may_count_more, MAY_COUNT_MORE)
+                | bit(headers.tracks_fragments, TRACKS_FRAGMENTS)
                 | family
                 | (fragment as u16) << FRAGMENT_SHIFT
                 | (blend as u16) << BLEND_SHIFT,
@@ -152,6 +156,7 @@ impl Shape {
             length: has(LENGTH).then_some(self.length),
             may_count_link: has(MAY_COUNT_LINK),
             may_count_more: has(MAY_COUNT_MORE),
+            tracks_fragments: has(TRACKS_FRAGMENTS),
             tcp_flags: has(FLAGS).then_some(self.tcp_flags),
             fragment: [Fragment::Unknown, Fragment::No, Fragment::Likely, Fragment::Yes]
                 [two_bits(FRAGMENT_SHIFT)],
@@ -206,19 +211,25 @@ impl Headers {
         Self { blend: if self.blend == Blend::Single { Blend::Single } else { Blend::Uneven }, ..self }
     }
 
-    /// The flags that every packet has. One that a union has is in all only if it is the only one.
+    /// The flags that every packet has. One that a union has is in all only if it is the only one, and the flow was
+    /// sampled. Packets with no flags would then show in records of their own.
     #[inline]
     pub fn common_flags(&self) -> u8 {
         let flags = self.tcp_flags.unwrap_or(0) & MATCHED_FLAGS;
-        if self.blend == Blend::Single || flags.is_power_of_two() { flags } else { 0 }
+        if self.blend == Blend::Single || (self.blend == Blend::Even && flags.is_power_of_two()) {
+            flags
+        } else {
+            0
+        }
     }
 
-    /// Whether the record is large enough to stand for a fragmented datagram, whose later fragments a flow cache may report under
-    /// its ports.
+    /// Whether the record may have later fragments under its ports. Any flow cache's may, if it is large enough to stand for
+    /// a fragmented datagram.
     #[inline]
     pub fn may_hide_fragments(&self) -> bool {
         let least = if self.blend == Blend::Single { LEAST_MTU } else { LEAST_MTU / 2 };
-        self.fragment == Fragment::Unknown && self.length.is_none_or(|length| length >= least)
+        self.tracks_fragments
+            || (self.fragment == Fragment::Unknown && self.length.is_none_or(|length| length >= least))
     }
 
     /// Whether a selector hits them as they are reported, and with any other length and flags that the record allows.
@@ -238,6 +249,7 @@ impl Headers {
         }
         (selector.needs_header() && self.may_hide_fragments()).then(|| Selector {
             src: selector.src,
+            length: selector.length.filter(|_| self.tracks_fragments),
             fragment: true,
             ..Selector::whole(selector.protocol)
         })
@@ -336,6 +348,7 @@ mod tests {
             length: Some(60),
             may_count_link: false,
             may_count_more: false,
+            tracks_fragments: false,
             tcp_flags: Some(0x02),
             fragment: Fragment::No,
             blend: Blend::Single,
@@ -369,7 +382,13 @@ mod tests {
         let large = |length| Headers { length: Some(length), fragment: Fragment::Unknown, ..udp };
         let portless = Headers { src_port: None, dst_port: None, fragment: Fragment::Likely, ..udp };
         for (headers, too_narrow, enough) in [
-            (Headers { blend: Blend::Uneven, ..syn() }, "tcp length 0-1500", "tcp flags syn,!ack"),
+            (Headers { blend: Blend::Uneven, ..syn() }, "tcp length 0-1500", "tcp flags !ack"),
+            (Headers { blend: Blend::Uneven, ..syn() }, "tcp flags syn,!ack", "tcp flags !ack"),
+            (
+                Headers { tracks_fragments: true, ..udp },
+                "udp src-port 19",
+                "udp src-port 19; udp length 60 fragment",
+            ),
             (
                 Headers { blend: Blend::Even, tcp_flags: Some(0x06), ..syn() },
                 "tcp flags syn",

@@ -115,6 +115,7 @@ pub(crate) fn shape_of(record: &Record, class: Class, link: Link, rate: u32) -> 
         may_count_more: (link == Link::Any) & given.has(Given::IP_BYTES),
         tcp_flags: has_flags.then_some(tcp_flags),
         fragment,
+        tracks_fragments: given.has(Given::DATAGRAMS_PORTS) & has_ports & !(has_flags & (packets == 1)),
         blend: select_unpredictable(packets > 1, blend, Blend::Single),
         interface: Some(record.input),
     })
@@ -182,6 +183,14 @@ mod tests {
             (Some(1500), Blend::Even, Fragment::Likely),
         ];
         assert_eq!(seen, expected);
+    }
+
+    #[test]
+    fn a_record_in_pmaccts_template_may_hide_fragments_of_any_length() {
+        let run = [(21, 0), (1, 572), (2, 1), (60, 4), (10, 0), (14, 0), (61, 0), (7, 53), (11, 443)];
+        let may_hide = |run: &[_], rest: &[_]| ipfix(&[run, rest].concat()).may_hide_fragments();
+        assert!(may_hide(&run, &[(4, 17)]) && may_hide(&run, &[(4, 6), (6, 0)]));
+        assert!(!may_hide(&run[1..], &[(4, 17)]) && !may_hide(&run, &[(4, 6), (6, 2)]));
     }
 
     #[test]

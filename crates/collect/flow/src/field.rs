@@ -27,6 +27,7 @@ pub(crate) mod id {
     pub(crate) const SAMPLER_INTERVAL: u16 = 50;
     pub(crate) const SRC_MAC: u16 = 56;
     pub(crate) const VLAN: u16 = 58;
+    pub(crate) const IP_VERSION: u16 = 60;
     pub(crate) const DIRECTION: u16 = 61;
     pub(crate) const DST_MAC: u16 = 80;
     pub(crate) const TOTAL_BYTES: u16 = 85;

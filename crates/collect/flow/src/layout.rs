@@ -103,6 +103,12 @@ fn is_softflowd(offsets: &Offsets) -> bool {
     starts_with_addresses && run.eq(RUN)
 }
 
+/// pmacct's `nfprobe` tracks fragments. Every one of its templates has these fields after its two times.
+fn is_nfprobe(offsets: &Offsets) -> bool {
+    const RUN: [u16; 6] = [id::BYTES, id::PACKETS, id::IP_VERSION, id::INPUT, id::OUTPUT, id::DIRECTION];
+    offsets.0.iter().skip(2).take(RUN.len()).map(|field| field.id).eq(RUN)
+}
+
 impl FlowLayout {
     pub(crate) fn times_count_back(&self) -> bool {
         self.times.as_ref().is_some_and(TimeFields::count_back)
@@ -164,6 +170,7 @@ impl FlowLayout {
         let times = TimeFields::new(format, offsets);
         let given = (Given::SRC_PORT.when(has(&[ports[0]])).and(Given::DST_PORT.when(has(&[ports[1]]))))
             .and(Given::FRAGMENT.when(has(&[id::FRAGMENT_OFFSET])))
+            .and(Given::DATAGRAMS_PORTS.when(is_nfprobe(offsets)))
             .and(Given::IP_BYTES.when(are_ip_bytes));
         Self {
             headers,

@@ -94,6 +94,8 @@ impl Given {
     pub const FRAGMENT: Self = Self(1 << 3);
     /// `bytes` counts no link headers.
     pub const IP_BYTES: Self = Self(1 << 4);
+    /// Later fragments are given the ports of their datagram.
+    pub const DATAGRAMS_PORTS: Self = Self(1 << 5);
 
     #[inline]
     pub const fn and(self, other: Self) -> Self {

@@ -185,9 +185,10 @@ impl Forwarder {
             let headers = sample.shape.headers();
             is_large || (headers.tcp_flags.is_some() && headers.common_flags() == 0)
         };
+        let has_fragments = is_large | sample.shape.headers().tracks_fragments;
         self.add_as(
             sample,
-            sample.protocol_unknown | is_mixed | (is_large & sample.class.source_port().is_some()),
+            sample.protocol_unknown | is_mixed | (has_fragments & sample.class.source_port().is_some()),
         );
     }
 

@@ -62,6 +62,7 @@ impl Kind {
             length: Some(random.random_range(self.length.clone())),
             may_count_link: false,
             may_count_more: false,
+            tracks_fragments: false,
             tcp_flags: (self.protocol == 6).then_some(self.flags),
             fragment: Fragment::No,
             blend: Blend::Single,
