@@ -27,6 +27,8 @@ An earlier trial of 1.8 s of caution ended all 57 crossings of 500 other seeds, 
 
 On 1,000 new seeds from 150,000,000, crossings fell from 92 to 6, and those with no twin from 73 to 3. Missed bursts stayed at 2 behind caches and 1 in IPFIX mixes, and late lasting floods at 3.
 
+With the [fix for wandering scans](bugs/wandering-scans-hid-bursts.md), 11 of 1,000 seeds from 160,000,000 cross.
+
 ## Cost, and what remains
 
 A weak flood of flows that wait in such a cache crosses later. By the formula, 1.25 times a limit needs 1.7 s in place of 0.8 s, and 1.1 times needs 4.3 s in place of 0.9 s. Twice a limit loses nothing.

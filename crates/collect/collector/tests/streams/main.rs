@@ -14,6 +14,7 @@ mod reflectors;
 mod restarts;
 mod returns;
 mod rig;
+mod samplers;
 mod seeded;
 mod unequal;
 mod whole_flows;

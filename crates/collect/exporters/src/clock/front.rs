@@ -404,10 +404,12 @@ impl Front {
     }
 
     /// By how much a burst may be early or late with no fault, short of a silence. A cache is scanned when its router has
-    /// time. That shows in uneven pauses, or in flows that leave over a second out of order, as the shortest timeouts make them.
+    /// time. That shows in pauses which keep no timer, or in flows that leave over a second out of order, as the shortest timeouts make them.
     pub(super) fn leeway(&self) -> Ms {
         if self.lasting_disorder.get() > SECOND || !self.is_ordered() {
             SECOND + self.usual_pause
+        } else if !self.timer.is_shown {
+            self.usual_pause
         } else {
             (8 * self.unevenness()).min(self.usual_pause)
         }

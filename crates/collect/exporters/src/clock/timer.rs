@@ -1,4 +1,4 @@
-//! Whether a router sends its bursts by a timer. Only then can one of them be early.
+//! Whether a router sends its bursts by a timer. Only then can one of them be early, or a little late.
 //!
 //! A cache that is scanned whenever its router has time can be even for a few scans by chance, but its scans wander away
 //! from any one period.

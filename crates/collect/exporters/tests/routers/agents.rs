@@ -2,7 +2,7 @@
 
 use floodwall_flow::Format;
 
-use crate::detector::{blocked_at, crossed_at, evidence};
+use crate::detector::{Evidence, blocked_at, crossed_at, evidence};
 use crate::mix::Dice;
 use crate::mixes::for_each_seed;
 use crate::rig::Rig;
@@ -157,4 +157,34 @@ fn a_large_burst_after_an_agents_usual_pause_is_blocked() {
         });
         check_burst(&rig, worth, from).map_err(|why| format!("{why}: over {usual}"))
     });
+}
+
+#[test]
+fn a_lasting_flood_is_blocked_in_time_after_a_stop_whose_backlog_comes_at_once() {
+    check_flood_after_a_stop(false);
+}
+
+#[test]
+#[should_panic(expected = "late by")]
+fn known_issue_a_lasting_flood_after_a_stop_whose_backlog_is_lost_is_blocked_in_time() {
+    check_flood_after_a_stop(true);
+}
+
+/// A block is owed a second after the proof, and the stop may add its length.
+fn check_flood_after_a_stop(is_lost: bool) {
+    let mut late = Vec::new();
+    for (stop, rate) in [1_000, 3_000].into_iter().flat_map(|stop| [220, 260, 400].map(|rate| (stop, rate))) {
+        let mut rig = Rig::with(Format::Sflow, |router| (router.per_second, router.others) = (Some(0), 1));
+        rig.run_to(10_000).router().sending = false;
+        let router = rig.run_to(10_000 + stop).router();
+        if is_lost {
+            router.forget_cache();
+        }
+        (router.sending, router.per_second) = (true, Some(rate));
+        let heard = evidence(rig.run_to(60_000));
+        let exact = heard.iter().map(|it| Evidence::exact(it.at, it.at, it.at, 1)).collect();
+        let by = blocked_at(heard, 200.0).unwrap() - blocked_at(exact, 200.0).unwrap() - 1_000 - stop;
+        late.extend((by > 0).then_some((stop, rate, by)));
+    }
+    assert!(late.is_empty(), "late by {late:?}");
 }

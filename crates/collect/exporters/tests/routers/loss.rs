@@ -387,3 +387,14 @@ fn a_gap_in_a_stream_that_has_shown_no_record_since_is_none_that_another_copy_ca
         assert_eq!(reason == floodwall_wire::gap::Reason::SequenceGap, !is_idle);
     }
 }
+
+/// A probe that loses half of its packets before it counts them sends the same.
+#[test]
+fn a_flow_exporters_windows_stay_complete_and_right_when_its_traffic_halves() {
+    for format in FLOW_FORMATS {
+        let mut rig = Rig::with(format, |_| ());
+        rig.run_to(10_500).router().per_second = Some(100);
+        rig.run_to(20_000).assert_sound();
+        rig.assert_undisturbed(5..17);
+    }
+}
