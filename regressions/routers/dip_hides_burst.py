@@ -15,7 +15,7 @@ from routers_rig import CONTROL
 TURN = 25
 with routers_rig.Cluster() as cluster:
     router, samples, due = rig.Sflow(), [], {}
-    for tick, elapsed in rig.ticks(33, within=0.2):
+    for tick, elapsed in rig.ticks(33, within=0.08):
         round_, at = divmod(tick - 400, 400)
         traffic = {"198.18.9.1": 20}
         if 0 <= round_ < 3 and at < (100 if CONTROL else 250):
