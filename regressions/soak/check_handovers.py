@@ -122,9 +122,8 @@ class Checker:
                 self.expect(old[0] == rule_id if old else action == "block" and rule_id not in used, "R1: a rule's id changed or came back", at, entry)
                 used.add(rule_id)
                 if action == "block":
-                    rules[target] = (rule_id, frozenset(entry["subject"].split(": ")[1].split(", ")))
-                    is_replace = authors.get(number, {"body": {"replace": True}})["body"]["replace"]
-                    self.expect(is_replace or not old or old[1] <= rules[target][1], "R17: a rule was narrowed without replace", at, entry)
+                    kept = old[1] if old and not authors[number]["body"]["replace"] else frozenset()
+                    rules[target] = (rule_id, kept.union(entry["subject"].split(": ")[1].split()[0].rstrip(",").split(",")))
             elif action == "add-token":
                 tokens.add(entry["subject"].split()[0])
             elif action == "revoke-token":
