@@ -50,5 +50,6 @@ These are the seconds from onset to the block, at a worth of 400, over flows of 
 | in turn, every 60 s | 61 to 70 (52 to 63) | 57 to 63 (48 to 59) | 35 to 39 (29 to 38) |
 
 The first row's 4.0 s is also what paced flows of 40 packets take with the even spread, since two seconds at 1.1 times do not beat chance.
+A subnet still waits for hosts that only their heaps put on course for a rule. A carpet of hosts at 0.85 times was blocked up to 2.2 s after its first records, against 1.3 s in flows of 30 packets.
 A target with thin flows whose even spread is over its limit is summed twice more, and a collector looks up a run whenever a record's packets differ from the last one's. Neither cost was measured.
 Windows still spread such flows evenly, and so swing around the true rate.

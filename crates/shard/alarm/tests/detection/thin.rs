@@ -99,3 +99,23 @@ fn short_floods_in_thin_flows_are_blocked_as_their_records_arrive() {
         assert_eq!(shard.play_until(from + length + cache.every + 100).len(), 1, "{case:?}");
     }
 }
+
+/// Eight hosts take their subnet to twice its limit or more.
+#[test]
+fn thin_flows_get_their_subnet_blocked_only_if_its_hosts_are_under_their_limits() {
+    let mut wrong = Vec::new();
+    for case @ (cache, rate) in iproduct!(Cache::all(&[1000, 5000], &[2, 4, 30], Some(0)), [340, 520, 800]) {
+        let mut shard = Shard::with_collectors(vec![row("10.1.0.0/16", [400, 1360, 1 << 20])], 1);
+        for host in &hosts("10.1.2.0/24")[..8] {
+            let first = shard.samples.len();
+            cache.send(&mut shard, rate, 0..cache.every + 3000);
+            shard.samples[first..].iter_mut().for_each(|(_, sample)| sample.dst = *host);
+        }
+        let lengths =
+            Vec::from_iter(shard.play_until(cache.every + 2700).iter().map(|it| it.target.prefix_len()));
+        if lengths != if rate < 400 { vec![24] } else { vec![32; 8] } {
+            wrong.push((case, lengths));
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:?}");
+}
