@@ -45,7 +45,7 @@ struct Health {
     silent_collectors: i64,
     archive: floodwall_archive::Health,
     suspicions: Vec<floodwall_model::Suspicion>,
-    split_exporters: Vec<std::net::IpAddr>,
+    lesser_exports: Vec<(std::net::IpAddr, floodwall_model::NodeName)>,
 }
 
 struct Driver {
@@ -263,7 +263,7 @@ impl Driver {
             silent_collectors: self.metrics.silent_collectors.get(),
             archive: self.archive.health(),
             suspicions: self.replica.suspicions().to_vec(),
-            split_exporters: self.replica.split_exporters().to_vec(),
+            lesser_exports: self.replica.lesser_exports().cloned().collect(),
         };
         let has_waited = health.uncopied_windows == 0 || self.now().instant - self.started >= COPY_PATIENCE;
         self.uplink.env.monitor.set_ready(health.caught_up && health.archive.caught_up && has_waited);

@@ -33,6 +33,8 @@ pub(crate) enum Senders {
     MostlyOne,
     /// A stranger now and then, and from this time on any of so many.
     Flood(i64, u64),
+    /// Strangers, and from this time on those of an endless list, one after the other.
+    List(i64),
 }
 
 #[derive(Clone, Debug)]
@@ -53,6 +55,9 @@ pub(crate) struct Export {
     pub(crate) turns: Option<(i64, i64)>,
     /// The samples are dealt to four lanes in turn. From this time on, it leaves out those of these lanes.
     pub(crate) omits: Option<(i64, Range<i64>)>,
+    /// It also leaves out one sample in so many, and dates one in so many a millisecond early.
+    pub(crate) lacks_one_in: Option<i64>,
+    pub(crate) restamps_one_in: Option<i64>,
     /// So many of the lanes go to the victim, and the others to many hosts.
     pub(crate) victims_lanes: i64,
     /// In milliseconds from the start, as are all times here.
@@ -82,6 +87,10 @@ fn lane(ms: i64) -> i64 {
     (ms / EVERY_MS).rem_euclid(4)
 }
 
+fn is_one_in(many: Option<i64>, ms: i64) -> bool {
+    many.is_some_and(|many| ms / EVERY_MS % many == 0)
+}
+
 impl Export {
     pub(crate) fn new(format: Format, during: Range<i64>) -> Self {
         let (from, senders) = (([127, 0, 0, 9], 4000).into(), Senders::Among(1 << 24));
@@ -99,6 +108,8 @@ impl Export {
             in_a_datagram,
             turns: None,
             omits: None,
+            lacks_one_in: None,
+            restamps_one_in: None,
             victims_lanes: 4,
             during,
             delay,
@@ -132,8 +143,10 @@ impl Export {
             Senders::Flood(from, _) if ms < from => 40 * EVERY_MS,
             _ => EVERY_MS,
         };
-        let omits =
-            |ms| self.omits.as_ref().is_some_and(|(from, lanes)| ms >= *from && lanes.contains(&lane(ms)));
+        let omits = |ms| {
+            self.omits.as_ref().is_some_and(|(from, lanes)| ms >= *from && lanes.contains(&lane(ms)))
+                || is_one_in(self.lacks_one_in, ms)
+        };
         let times: Vec<_> = self.during.clone().filter(|ms| ms % every(*ms) == 0 && !omits(*ms)).collect();
         let turn = |ms: i64| self.turns.map(|(every, phase)| ms + (phase - ms).rem_euclid(every));
         let packed = times.chunk_by(|a, b| turn(*a) == turn(*b)).flat_map(|it| it.chunks(self.in_a_datagram));
@@ -164,6 +177,8 @@ impl Export {
             Senders::InTurn(among) => {
                 return 0x0b00_0000 + ((ms + self.lead) / EVERY_MS).rem_euclid(among as i64) as u32;
             }
+            Senders::List(from) if ms < from => 1 << 24,
+            Senders::List(_) => return (0x0d00_0000 + (ms + self.lead) / EVERY_MS) as u32,
             Senders::MostlyOne if random >> 61 == 0 => 1 << 24,
             Senders::MostlyOne => 1,
             Senders::Flood(from, _) if ms < from => 1 << 24,
@@ -242,8 +257,8 @@ impl Export {
                     .into_iter()
                     .chain(fields.iter().map(|(id, size)| id << 16 | size));
                 let record = |_, ms| {
-                    let at = [(start.plus_ms(ms).0 >> 32) as u32, start.plus_ms(ms).0 as u32]
-                        .repeat(2 * usize::from(has_times));
+                    let at = start.plus_ms(ms - i64::from(is_one_in(self.restamps_one_in, ms))).0;
+                    let at = [(at >> 32) as u32, at as u32].repeat(2 * usize::from(has_times));
                     [vec![self.sender(ms), host(ms), ports, 17 << 24 | 1, self.packets, self.bytes, 1000], at]
                         .concat()
                 };

@@ -16,5 +16,6 @@ mod returns;
 mod rig;
 mod samplers;
 mod seeded;
+mod stand_ins;
 mod unequal;
 mod whole_flows;

@@ -145,6 +145,13 @@ impl Rig {
             .collect()
     }
 
+    /// Whether the first replica would let each collector stand in for the other.
+    pub(crate) fn stand_ins(&self) -> [bool; 2] {
+        let detail = self.monitor.detail();
+        let (_, lesser) = detail.split_once("lesser_exports").unwrap();
+        COLLECTORS.map(|name| !lesser.contains(&format!("{name:?}")))
+    }
+
     /// Runs until `ms`, or until a replica answers.
     async fn run(&mut self, ms: i64) -> Option<Reply> {
         loop {

@@ -8,13 +8,13 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use floodwall_controller::{Actor, Deed};
-use floodwall_model::{ExporterState, NodeName, Role, Time};
+use floodwall_model::{NodeName, Role, Time};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use utoipa::ToSchema;
 
-use super::hearing::{Hearing, full_exports, routers_of};
+use super::hearing::{Hearing, routers_of};
 use super::plans::texts::InForce;
 use super::{cluster, json, rules};
 use crate::offload::offload;
@@ -95,11 +95,8 @@ pub(super) async fn begin(
     }
     let (target, names) = resolve(&api, target).await?;
     let others = api.controller.drains();
-    let mut exporters = full_exports(&api).await;
+    let hearing = Hearing::assured(&api).await;
     let Json(status) = cluster::status(State(api.clone())).await;
-    // The replicas have not yet said whether a new export is a copy.
-    exporters.retain(|it| it.health.state != ExporterState::WarmingUp);
-    let hearing = Hearing::of(&api, &exporters);
     let leaving = status.nodes.iter().filter(|node| names.contains(&node.name));
     let routers = |node: &cluster::Node| match node.role {
         Role::Collector => routers_of(&api, &node.name),

@@ -22,30 +22,39 @@ const LOOKS: usize = 4;
 pub(super) struct Hearing(pub(super) BTreeMap<IpAddr, BTreeSet<NodeName>>);
 
 impl Hearing {
-    /// A declared copy stands for all of its router's addresses, and a part for none, be it declared or found by a replica.
+    /// A declared copy stands for all of its router's addresses, and a declared part for none. Nor does an export in which a
+    /// replica finds less than in another.
     pub(super) fn of(api: &Api, exporters: &[Exporter]) -> Self {
         let plan = api.plan().ok();
         let routers = plan.iter().flat_map(|plan| &plan.policy.exporters.routers);
         let routers: BTreeMap<_, _> =
             routers.flat_map(|it| it.addresses().map(move |address| (address, it))).collect();
-        let (mut hearing, split) = (Self::default(), split_exporters(api));
+        let (mut hearing, lesser) = (Self::default(), lesser_exports(api));
         // The replicas know nothing of a collector that gets only a router's counters or templates.
         let is_busy = |one: &&Exporter| one.is_live() && one.health.records_per_second > 1;
         let busy = BTreeSet::from_iter(exporters.iter().filter(is_busy).map(|one| one.health.address));
         let has_records =
             |one: &&Exporter| one.health.records_per_second > 0 || !busy.contains(&one.health.address);
+        let is_whole = |one: &&Exporter| !lesser.contains(&(one.health.address, one.collector.clone()));
         let counted =
             exporters.iter().filter(|one| one.is_live() && one.health.is_readable()).filter(has_records);
-        for Exporter { collector, health, .. } in counted {
+        for Exporter { collector, health, .. } in counted.filter(is_whole) {
             let mut add = |address| _ = hearing.0.entry(address).or_default().insert(collector.clone());
             match routers.get(&health.address).and_then(|router| Some((router, router.exports?))) {
                 Some((router, ExportKind::Copies)) => router.addresses().for_each(add),
                 Some((_, ExportKind::Parts)) => {}
-                None if split.contains(&health.address) => {}
                 None => add(health.address),
             }
         }
         hearing
+    }
+
+    /// What may be relied on when a collector is to be stopped.
+    pub(super) async fn assured(api: &Api) -> Self {
+        let mut exporters = full_exports(api).await;
+        // The replicas have not yet said whether a new export is a copy.
+        exporters.retain(|it| it.health.state != ExporterState::WarmingUp);
+        Self::of(api, &exporters)
     }
 
     pub(super) fn collectors(&self, router: IpAddr) -> impl Iterator<Item = &NodeName> {
@@ -57,15 +66,15 @@ impl Hearing {
     }
 }
 
-fn split_exporters(api: &Api) -> BTreeSet<IpAddr> {
+fn lesser_exports(api: &Api) -> BTreeSet<(IpAddr, NodeName)> {
     #[derive(Deserialize)]
     struct Report {
-        split_exporters: Vec<IpAddr>,
+        lesser_exports: Vec<(IpAddr, NodeName)>,
     }
     let replicas = cluster::members(api).filter(|(member, _)| member.role == Role::Aggregator);
     let running = replicas.filter_map(|(_, health)| health.filter(|it| it.up));
     let reports = running.filter_map(|it| serde_json::from_str::<Report>(&it.detail).ok());
-    reports.flat_map(|report| report.split_exporters).collect()
+    reports.flat_map(|report| report.lesser_exports).collect()
 }
 
 /// The routers that a collector had when this controller last heard it, or else when it was drained.
@@ -84,8 +93,8 @@ pub(super) fn routers_of(api: &Api, collector: &NodeName) -> Option<BTreeSet<IpA
 pub(super) async fn left_unheard(api: &Api, plan: &Plan) -> Option<String> {
     let stays = |name: &NodeName| plan.with_role(Role::Collector).any(|it| it.name == *name);
     api.plan().ok()?.with_role(Role::Collector).find(|it| !stays(&it.name))?;
+    let hearing = Hearing::assured(api).await;
     let exporters = cluster::exporters(State(api.clone())).await.0.exporters;
-    let hearing = Hearing::of(api, &exporters);
     let left =
         exporters.iter().filter(|it| it.is_live() && !stays(&it.collector)).map(|it| it.health.address);
     let unheard = BTreeSet::from_iter(left.filter(|router| !hearing.collectors(*router).any(stays)));
@@ -95,7 +104,7 @@ pub(super) async fn left_unheard(api: &Api, plan: &Plan) -> Option<String> {
 }
 
 /// The exports, less those that steadily have fewer records than another collector gets from the same address.
-pub(super) async fn full_exports(api: &Api) -> Vec<Exporter> {
+async fn full_exports(api: &Api) -> Vec<Exporter> {
     let look = async || cluster::exporters(State(api.clone())).await.0.exporters;
     let mut exporters = look().await;
     let mut thin = thin_exports(&exporters);

@@ -19,6 +19,12 @@ const REACH_MS: i64 = 10 * GUARD_MS;
 pub(super) const OVERDUE_MS: i64 = 1_000;
 /// Records that go missing for this long are no accident, and that is remembered for so long.
 const HABIT: (i64, Duration) = (1_000, Duration::from_secs(60));
+/// It is remembered only this long once prints have no times, if it was found with them. That outlasts the proof of a link.
+const RETRIAL: Duration = Duration::from_secs(5);
+/// A single miss may be the start of a habit for this long.
+const NEW: Duration = Duration::from_secs(2);
+/// Losses could hide a surplus once they have excused this much more of the time than they have not.
+const HIDDEN_MS: i64 = 2_000;
 
 /// What a feed has of another's parcel.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,8 +32,15 @@ pub(super) enum Has {
     All,
     /// It has all that could be tried.
     Sample,
-    NotAll,
+    /// Where prints have times, a record that it has stamped differently seems to be missing too.
+    NotAll {
+        by_times: bool,
+    },
     Unknown,
+}
+
+fn has_times(prints: &[u32]) -> bool {
+    prints.iter().any(|print| print & UNTIMED == 0)
 }
 
 impl Prints {
@@ -42,10 +55,9 @@ impl Prints {
         if tried.iter().all(|print| near.iter().any(|printed| printed.has(*print))) {
             return if tried.len() == prints.len() && prints.len() < PRINTS { Has::All } else { Has::Sample };
         }
-        let has_times = |prints: &[u32]| prints.iter().any(|print| print & UNTIMED == 0);
-        let are_comparable = are_kin || !(has_times(prints) || near.iter().any(|it| has_times(&it.prints)));
+        let by_times = has_times(prints) || near.iter().any(|it| has_times(&it.prints));
         let is_printed = self.unprinted_through < Some(sent.cover(places[1]).from.plus_ms(-GUARD_MS));
-        if are_comparable && is_printed { Has::NotAll } else { Has::Unknown }
+        if (are_kin || !by_times) && is_printed { Has::NotAll { by_times } } else { Has::Unknown }
     }
 }
 
@@ -55,6 +67,10 @@ pub(super) struct Surplus {
     tried_through: u64,
     /// When the first and the last such parcel were sent, and when the last was found.
     seen: Option<(Time, Time, Instant)>,
+    /// The last may only have been stamped differently.
+    is_by_times: bool,
+    /// By how much the excused parcels have lately outlasted the others, up to twice [`HIDDEN_MS`].
+    hidden_ms: i64,
 }
 
 impl Surplus {
@@ -62,9 +78,20 @@ impl Surplus {
         self.seen.is_some_and(|(first, last, _)| last.ms_since(first) >= HABIT.0)
     }
 
+    pub(super) fn is_habit_by_times(self) -> bool {
+        self.is_habit() && self.is_by_times
+    }
+
+    /// Whether there is one, or one may be beginning or hidden.
+    pub(super) fn is_possible(self, heard_at: Instant) -> bool {
+        let is_new = self.seen.is_some_and(|(.., found_at)| heard_at - found_at < NEW);
+        self.is_habit() || is_new || self.hidden_ms >= HIDDEN_MS
+    }
+
     /// What two feeds had while they were no copies says nothing of them once they are.
     pub(super) fn forget(&mut self, ours: &Prints) {
-        *self = Self { tried_through: ours.recent.back().map_or(0, |newest| newest.serial), seen: None };
+        *self =
+            Self { tried_through: ours.recent.back().map_or(0, |newest| newest.serial), ..Self::default() };
     }
 
     /// Tries those of `ours` that are overdue among `theirs`. Nothing is held against a feed that `is_excused`.
@@ -82,10 +109,16 @@ impl Surplus {
             |printed: &&Printed| theirs.through.ms_since(printed.sent.to) + lag_ms.min(0) > OVERDUE_MS;
         for Printed { serial, sent, prints, .. } in ours.recent.range(untried..).take_while(is_overdue) {
             self.tried_through = *serial;
-            if !is_excused(sent.cover(sent.earlier_by(lag_ms)))
-                && theirs.look_for((*sent, prints), lag_ms, are_kin) == Has::NotAll
+            if self.is_by_times && !has_times(prints) {
+                self.seen.take_if(|(.., found_at)| heard_at - *found_at >= RETRIAL);
+            }
+            let is_hidden = is_excused(sent.cover(sent.earlier_by(lag_ms)));
+            let ms = sent.to.ms_since(sent.from).min(HIDDEN_MS / 4);
+            self.hidden_ms = (self.hidden_ms + if is_hidden { ms } else { -ms }).clamp(0, 2 * HIDDEN_MS);
+            if !is_hidden && let Has::NotAll { by_times } = theirs.look_for((*sent, prints), lag_ms, are_kin)
             {
                 self.seen = Some((self.seen.map_or(sent.to, |(first, ..)| first), sent.to, heard_at));
+                self.is_by_times = by_times;
             }
         }
     }

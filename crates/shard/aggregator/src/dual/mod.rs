@@ -109,7 +109,7 @@ pub(crate) struct Arbiter {
     next_review: Instant,
     /// As of the last [`Self::tidy`].
     pub(crate) suspicions: Vec<Suspicion>,
-    pub(crate) split_exporters: Vec<IpAddr>,
+    pub(crate) lesser_exports: BTreeSet<(IpAddr, NodeName)>,
 }
 
 impl Arbiter {
@@ -379,6 +379,6 @@ impl Arbiter {
         self.spares.tidy(&forgotten, |feed| self.shared.contains(feed));
         self.exporters.retain(|(id, _, source)| all.contains_key(&Feed::new(*source, *id)));
         self.suspicions = self.receivers.suspicions(now);
-        self.split_exporters = self.receivers.split_exporters();
+        self.lesser_exports = self.receivers.lesser_exports();
     }
 }

@@ -168,6 +168,8 @@ pub(super) struct Receivers {
     newcomers: BTreeMap<Feed, Newcomer>,
     /// Up to which of its sendings the first of a pair may have had the second's records, and when that was noted.
     alike_through: BTreeMap<(Feed, Feed), (Time, Instant)>,
+    /// The kin that are copies, but may give a record different times.
+    restamped: BTreeSet<(Feed, Feed)>,
 }
 
 impl Receivers {
@@ -307,7 +309,20 @@ impl Receivers {
 
     /// See [`floodwall_wire::dual::Shared::omits_times`]. All kin must print alike.
     pub(super) fn omits_times(&self, feed: Feed) -> bool {
-        self.kin(feed).any(|(kin, _)| self.links.of(*kin).any(|other| other.kin != feed.kin))
+        let differ = |one: Feed, other: Feed| one.kin != other.kin || self.restamped.contains(&(one, other));
+        self.kin(feed).any(|(kin, _)| self.links.of(*kin).any(|other| differ(*kin, other)))
+    }
+
+    /// Copies that stamp a record for each destination by itself each seem to have more than the other. They are compared without
+    /// times from then on, but only for as long as their series prove them copies.
+    fn review_stamps(&mut self) {
+        let pairs = self.all.keys().flat_map(|feed| self.links.of(*feed).map(|other| (*feed, other)));
+        let seems_so = |one, other| self.surplus(one, other).is_habit_by_times();
+        let restamped = pairs.filter(|&(one, other)| {
+            self.links.are_proved(one, other)
+                && (self.restamped.contains(&(one, other)) || (seems_so(one, other) && seems_so(other, one)))
+        });
+        self.restamped = restamped.collect();
     }
 
     /// A collector that has restarted may number kin in another order.
@@ -361,7 +376,11 @@ impl Receivers {
 
     /// Whether a feed's router keeps sending it records that it does not send to the other.
     pub(super) fn has_more_than(&self, feed: Feed, other: Feed) -> bool {
-        self.all[&feed].surpluses.get(&other).is_some_and(|surplus| surplus.is_habit())
+        self.surplus(feed, other).is_habit()
+    }
+
+    pub(super) fn surplus(&self, feed: Feed, other: Feed) -> Surplus {
+        self.all[&feed].surpluses.get(&other).copied().unwrap_or_default()
     }
 
     /// What becomes of a parcel whose time has been counted from `other`, which is its copy.
@@ -377,9 +396,9 @@ impl Receivers {
             _ if self.belie_declaration(feed, other) => Decision::Doubtful,
             _ if !is_sure => Decision::Wait,
             Has::All => Decision::Copy,
-            Has::NotAll if is_in_reach && (may_yet_come || !is_lost) => Decision::Wait,
+            Has::NotAll { .. } if is_in_reach && (may_yet_come || !is_lost) => Decision::Wait,
             _ if self.has_more_than(feed, other) => Decision::Doubtful,
-            Has::NotAll if is_in_reach => Decision::Lost,
+            Has::NotAll { .. } if is_in_reach => Decision::Lost,
             _ => Decision::Copy,
         }
     }
@@ -515,7 +534,7 @@ impl Receivers {
             let (ours, theirs, mut votes) = (&self.all[&feed], &self.all[&other], self.votes(feed, other));
             let read_at = progress.get(&other.collector).map(|(_, read_at)| *read_at).unwrap_or_default();
             let (lag, mut other_way) = (self.lag_ms(feed, other), self.votes(other, feed));
-            let mut surplus = ours.surpluses.get(&other).copied().unwrap_or_default();
+            let mut surplus = self.surplus(feed, other);
             if self.likeness(feed, other) == Likeness::Different {
                 surplus.forget(&ours.prints);
             } else {
@@ -619,6 +638,7 @@ impl Receivers {
             },
             now,
         );
+        self.review_stamps();
         for feed in self.all.keys().copied().collect::<Vec<_>>() {
             let lags = self.peers(feed).map(|(other, peer)| {
                 let pauses = self.all[&feed].prints.cadence.pause_ms() + peer.prints.cadence.pause_ms();

@@ -1,29 +1,46 @@
-//! The routers for which no one collector can stand in for another.
+//! The collectors that cannot stand in for a router's others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use floodwall_alarm::Feed;
+use floodwall_model::NodeName;
 
 use super::likeness::Likeness;
 use super::receivers::{PRESENCE, Receivers};
 
+/// Whose export a feed is.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Router {
+    Declared { kin: u32 },
+    At(IpAddr),
+}
+
 impl Receivers {
-    /// The exporters with a feed of which one of their other collectors has no copy. A feed counts however young or sparse
+    /// The exports whose collector has no whole copy of some other feed of their router. A feed counts however young or sparse
     /// it is, until it has moved or is forgotten.
-    pub(super) fn split_exporters(&self) -> Vec<IpAddr> {
-        let feeds = self.all.iter().filter(|(feed, _)| !self.has_moved(**feed));
-        let feeds = Vec::from_iter(feeds.filter_map(|(feed, it)| Some((it.exporter?, *feed)))).into_iter();
-        let mut collectors = BTreeMap::<_, BTreeSet<_>>::new();
-        for (exporter, feed) in feeds.clone() {
-            collectors.entry(exporter).or_default().insert(feed.collector);
+    pub(super) fn lesser_exports(&self) -> BTreeSet<(IpAddr, NodeName)> {
+        let mut routers = BTreeMap::<_, Vec<_>>::new();
+        for (feed, receiver) in self.all.iter().filter(|(feed, _)| !self.has_moved(**feed)) {
+            let Some(exporter) = receiver.exporter else { continue };
+            let router =
+                if feed.is_declared() { Router::Declared { kin: feed.kin } } else { Router::At(exporter) };
+            routers.entry(router).or_default().push((*feed, exporter));
         }
-        let split = feeds.filter(|(exporter, feed)| {
-            let peers = self.peers(*feed).map(|(other, _)| other);
-            let copies = peers.filter(|other| self.has_all_of(*other, *feed));
-            !collectors[exporter].is_subset(&copies.chain([*feed]).map(|it| it.collector).collect())
-        });
-        BTreeSet::from_iter(split.map(|(exporter, _)| exporter)).into_iter().collect()
+        let mut lesser = BTreeSet::new();
+        for feeds in routers.values() {
+            let is_at = |collector, feed: Feed| {
+                feed.collector == collector
+                    || self
+                        .peers(feed)
+                        .any(|(copy, _)| copy.collector == collector && self.has_all_of(copy, feed))
+            };
+            let mut collectors = BTreeSet::from_iter(feeds.iter().map(|(feed, _)| feed.collector));
+            collectors.retain(|collector| !feeds.iter().all(|(feed, _)| is_at(*collector, *feed)));
+            let theirs = feeds.iter().filter(|(feed, _)| collectors.contains(&feed.collector));
+            lesser.extend(theirs.map(|(feed, exporter)| (*exporter, self.all[feed].rank.1.clone())));
+        }
+        lesser
     }
 
     /// Feeds that this shard cannot compare pass once they have had the time to show a difference, and have shown none.
@@ -34,10 +51,9 @@ impl Receivers {
                 && !misses(one, other)
         };
         match self.likeness(feed, copy) {
+            _ if self.surplus(feed, copy).is_possible(self.all[&feed].heard_at) => false,
             // Only kin are sure to give a record the same print.
-            Likeness::Copies if feed.kin == copy.kin && misses(feed, copy) => false,
-            // Copies that stamp a few records differently each seem to have more.
-            Likeness::Copies => !self.has_more_than(feed, copy) || self.has_more_than(copy, feed),
+            Likeness::Copies => feed.kin != copy.kin || !misses(feed, copy),
             Likeness::Different | Likeness::SeemDifferent => false,
             Likeness::Unknown => is_tried(feed, copy) && is_tried(copy, feed),
         }

@@ -462,7 +462,7 @@ fn a_router_is_split_if_one_of_its_collectors_has_no_copy_of_one_of_its_feeds() 
             let (feed, name) = (Feed::new(source, collector), format!("collector-{collector}").into());
             receivers.add_clues(feed, &name, &clues, Instant(second * 1_000_000));
         }
-        !receivers.split_exporters().is_empty()
+        !receivers.lesser_exports().is_empty()
     };
     let is_split = |feeds: &[_]| is_split_after(12, feeds);
     assert!(!is_split(&[(1, 0), (2, 0)]) && !is_split(&[(1, 0), (1, 1)]));

@@ -177,9 +177,9 @@ impl Replica {
         &self.arbiter.suspicions
     }
 
-    /// The routers that send different records to different collectors.
-    pub fn split_exporters(&self) -> &[std::net::IpAddr] {
-        &self.arbiter.split_exporters
+    /// The routers' addresses, each with a collector that may not get all that another does.
+    pub fn lesser_exports(&self) -> impl Iterator<Item = &(std::net::IpAddr, NodeName)> {
+        self.arbiter.lesser_exports.iter()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
