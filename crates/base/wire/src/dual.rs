@@ -14,8 +14,10 @@ pub type Source = u64;
 pub const COPIES: Source = 1 << 63;
 pub const PARTS: Source = 1 << 62;
 
-/// The most fingerprints in a parcel.
+/// A parcel has up to so many fingerprints for each tenth of a second that it stands for. So one that has any other number than a
+/// multiple of this lists all of its records.
 pub const PRINTS: usize = 32;
+pub const MOST_PRINTS: usize = 10 * PRINTS;
 
 /// The print of a record with no times has this bit. Other packets of the same flow have the same print.
 pub const UNTIMED: u32 = 1;

@@ -83,6 +83,8 @@ pub enum Message {
     /// What a replica gives a collector that connects: its own roster, which is empty if there is none, and the other collectors'.
     Rosters {
         own: bytes::Bytes,
+        /// In its place, one from the replica's disk, which may be of any age.
+        stored: bytes::Bytes,
         others: Vec<bytes::Bytes>,
     },
     /// How long ago the sender was last in touch with these enforcers. The first on a connection names all that it has met.

@@ -10,7 +10,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Instant, Time};
-use floodwall_wire::dual::{Folded, PRINTS, Parcel, Source, Stretch};
+use floodwall_wire::dual::{Folded, MOST_PRINTS, PRINTS, Parcel, Source, Stretch};
 
 use crate::prints::keep_least;
 
@@ -42,6 +42,7 @@ struct Tracked {
     /// What it has brought since the last delta.
     sent: Option<Stretch>,
     prints: Vec<u32>,
+    most_prints: usize,
     /// Its last sending before those.
     sent_before: Option<Time>,
 }
@@ -74,7 +75,8 @@ impl Apart {
     #[inline(always)]
     pub(crate) fn note(&mut self, print: u32) {
         if let Some(place) = self.current {
-            keep_least(&mut self.sources[place].1.prints, PRINTS, print);
+            let Tracked { prints, most_prints, .. } = &mut self.sources[place].1;
+            keep_least(prints, *most_prints, print);
         }
     }
 
@@ -91,6 +93,7 @@ impl Apart {
                 goes_on: false,
                 sent: None,
                 prints: Vec::new(),
+                most_prints: PRINTS,
                 sent_before: None,
             };
             self.sources.push((source, tracked));
@@ -98,6 +101,10 @@ impl Apart {
         });
         let tracked = &mut self.sources[place].1;
         tracked.exporter = exporter;
+        if let (None, Some(before)) = (tracked.sent, tracked.sent_before) {
+            let tenths = (sent.to.ms_since(before) / 100).clamp(1, (MOST_PRINTS / PRINTS) as i64);
+            tracked.most_prints = PRINTS * tenths as usize;
+        }
         tracked.sent = Some(tracked.sent.map_or(sent, |earlier| earlier.cover(sent)));
         self.current = (!tracked.folded).then_some(place);
         self.current.map(|place| place as SourceIndex)

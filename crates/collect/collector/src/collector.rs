@@ -119,6 +119,13 @@ impl Collector {
         self.believes_at = self.believes_at.map(|at| at.min(self.intake.sink.now.instant + VOUCHING[1]));
     }
 
+    /// Takes its own roster from a replica's disk, unless it has a newer one. An old one costs partial windows, and no wrong count.
+    pub(crate) fn recall_exporters(&mut self, roster: &Roster, sent_at: Time) {
+        if Some(sent_at) > self.saved_at.max(self.recollected_at) {
+            self.intake.exporters.recall(roster);
+        }
+    }
+
     /// Takes another collector's roster.
     pub(crate) fn compare_rates(&mut self, other: &Roster) {
         self.intake.exporters.compare_rates(other);

@@ -177,8 +177,8 @@ impl<S: Socket> Driver<S> {
                         self.rationed.remove(&peer.name);
                         self.collector.forwarder().handle_lost(&peer.name, clock.instant());
                     }
-                    Input::Message(peer, Message::Rosters { own, others }) => {
-                        self.keepers.handle_roster(peer.name, &own, &others, &mut self.collector);
+                    Input::Message(peer, Message::Rosters { own, stored, others }) => {
+                        self.keepers.handle_roster(peer.name, [&own, &stored], &others, &mut self.collector);
                     }
                     Input::Message(_, Message::PassedRoster(of, copy)) => {
                         self.keepers.handle_passed(of, &copy, &mut self.collector);

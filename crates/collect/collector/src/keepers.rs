@@ -34,7 +34,7 @@ impl Keepers {
     pub(crate) fn handle_roster(
         &mut self,
         from: NodeName,
-        copy: &[u8],
+        [copy, stored]: [&[u8]; 2],
         others: &[impl AsRef<[u8]>],
         collector: &mut Collector,
     ) {
@@ -42,6 +42,9 @@ impl Keepers {
         if self.has_roster.insert(from, false).is_none() {
             for (other, _) in others.iter().filter_map(|it| decode(it.as_ref())) {
                 collector.compare_rates(&other);
+            }
+            if let Some((roster, sent_at)) = decode(stored) {
+                collector.recall_exporters(&roster, sent_at);
             }
             let (roster, sent_at) = postcard::from_bytes(copy).unwrap_or_default();
             collector.recollect(&roster, sent_at);

@@ -72,6 +72,8 @@ struct Stream {
     is_misnamed: bool,
     first_heard_at: Instant,
     heard_at: Instant,
+    /// When its last datagram was sent.
+    sent: Time,
     series: [Series; 2],
     /// How many of them its next clues may have.
     most_series: usize,
@@ -163,10 +165,13 @@ impl Printer {
         let clock_offset = stream.observe_offset(offset, latest);
         if stream.clues.is_none() && stream.most_series == CLUES {
             let (every_ms, [least, most]) = SINGLES;
-            stream.most_singles =
-                ((now - stream.heard_at).as_millis() / every_ms).clamp(least, most) as usize;
+            // Datagrams that have waited for their router's clock come here closer together than they were sent.
+            let since_ms =
+                (now - stream.heard_at).as_millis().max(latest.ms_since(stream.sent).max(0) as u128);
+            stream.most_singles = (since_ms / every_ms).clamp(least, most) as usize;
         }
         (stream.heard_at, stream.has_new_delay) = (now, offset.wrapping_sub(clock_offset) > NEW_DELAY_MS);
+        stream.sent = latest;
         stream.booted = stream.boot.observe(&header);
         let sent = Stretch { from: earliest, to: latest };
         stream.omits_times = stream.source & COPIES != 0 || self.untimed.contains_key(&stream.source);
@@ -218,6 +223,7 @@ impl Printer {
             is_misnamed: false,
             first_heard_at,
             heard_at: now,
+            sent: flows.sending.latest,
             series: Default::default(),
             most_series: FIRST_SERIES,
             most_singles: SINGLES.1[1] as usize,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use floodwall_model::{LargeRemoval, Plan};
+use floodwall_model::{LargeRemoval, Plan, Role};
 use tokio::time::{sleep, timeout};
 
 use crate::Handle;
@@ -12,6 +12,8 @@ use crate::state::Change;
 
 /// How long a controller with edited files waits for the others to start with them too.
 const OTHERS_START_WITHIN: Duration = Duration::from_secs(3);
+/// For so long after a restore, a start may retire collectors, as the backup's plan can have some that are gone.
+const RESTORING_MS: i64 = 600_000;
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 
 /// The files that a controller started with.
@@ -31,6 +33,15 @@ impl Started {
         };
         registry.holds(self.meaning) && registry.revision().is_some_and(is_theirs)
     }
+}
+
+/// Objects to files that retire a collector. A controller that starts does not know which routers still need it.
+fn retirement(handle: &Handle) -> Option<String> {
+    let is_restoring = handle.restored_at().is_some_and(|at| handle.now().ms_since(at) < RESTORING_MS);
+    let in_force = handle.registry(|it| it.newest().cloned()).filter(|_| !is_restoring)?;
+    let own = || handle.0.configured.with_role(Role::Collector);
+    let retired = in_force.with_role(Role::Collector).find(|it| own().all(|own| own.name != it.name))?;
+    Some(format!("it retires {}; only `floodwall reload DIR` applies that", retired.name))
 }
 
 /// Returns once the controller has caught up and its files have had their say. Says whether they made a new plan.
@@ -64,7 +75,8 @@ pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedText
     let removal =
         shared.disk.compute(move || LargeRemoval::between(&in_force?.customers, &own.customers)).await;
     let objection = objection
-        .or(removal.map(|it| format!("{it}; only `floodwall reload DIR --allow-removal` applies it")));
+        .or(removal.map(|it| format!("{it}; only `floodwall reload DIR --allow-removal` applies it")))
+        .or_else(|| retirement(handle));
     if let Some(why) = &objection {
         tracing::error!("the configuration is not used: {why}");
     }

@@ -52,12 +52,12 @@ impl Rosters {
         self.all.send_modify(|all| _ = all.insert(collector, roster));
     }
 
-    /// One from the disk may be of any age and name routers that are long gone. So it is never given back as a collector's own,
-    /// and speaks only of rates, as another collector's does.
+    /// One from the disk may be of any age, so it confirms no rate. It can only outdate one, as another collector's does.
     pub(crate) fn handle_collector_up(&self, collector: &NodeName, net: &Net) {
         let mut others = self.all.borrow().clone();
         let own = self.heard.get(collector).and_then(|name| others.remove(name)).unwrap_or_default();
-        net.send(collector, &Message::Rosters { own, others: others.into_values().collect() });
+        let stored = others.get(collector).cloned().unwrap_or_default();
+        net.send(collector, &Message::Rosters { own, stored, others: others.into_values().collect() });
     }
 }
 

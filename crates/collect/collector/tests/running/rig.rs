@@ -299,13 +299,14 @@ async fn publish(env: Env, mut published: mpsc::UnboundedReceiver<Publish>, cros
 
 async fn take_notes(mut env: Env, notes: Arc<Mutex<Notes>>) {
     let mut merged = BTreeMap::<Incarnation, RangeSet<u64>>::new();
-    let mut roster = Message::Rosters { own: Default::default(), others: Vec::new() };
+    let mut roster =
+        Message::Rosters { own: Default::default(), stored: Default::default(), others: Vec::new() };
     loop {
         let event = env.inbox.recv().await;
         if let Event::Up(peer) = &event {
             env.net.send(&peer.name, &roster);
         } else if let Event::Message(_, Message::Roster(own)) = event {
-            roster = Message::Rosters { own, others: Vec::new() };
+            roster = Message::Rosters { own, stored: Default::default(), others: Vec::new() };
         } else if let Event::Message(_, Message::Alarm(alarm)) = event {
             notes.lock().unwrap().1.push(alarm.read_at);
         } else if let Event::Message(peer, Message::Delta(delta)) = event {

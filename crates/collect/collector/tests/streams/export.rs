@@ -55,6 +55,8 @@ pub(crate) struct Export {
     pub(crate) turns: Option<(i64, i64)>,
     /// The samples are dealt to four lanes in turn. From this time on, it leaves out those of these lanes.
     pub(crate) omits: Option<(i64, Range<i64>)>,
+    /// It keeps one sample in so many all the same.
+    pub(crate) keeps_one_in: Option<i64>,
     /// It also leaves out one sample in so many, and dates one in so many a millisecond early.
     pub(crate) lacks_one_in: Option<i64>,
     pub(crate) restamps_one_in: Option<i64>,
@@ -108,6 +110,7 @@ impl Export {
             in_a_datagram,
             turns: None,
             omits: None,
+            keeps_one_in: None,
             lacks_one_in: None,
             restamps_one_in: None,
             victims_lanes: 4,
@@ -144,8 +147,9 @@ impl Export {
             _ => EVERY_MS,
         };
         let omits = |ms| {
-            self.omits.as_ref().is_some_and(|(from, lanes)| ms >= *from && lanes.contains(&lane(ms)))
-                || is_one_in(self.lacks_one_in, ms)
+            self.omits.as_ref().is_some_and(|(from, lanes)| {
+                ms >= *from && lanes.contains(&lane(ms)) && !is_one_in(self.keeps_one_in, ms)
+            }) || is_one_in(self.lacks_one_in, ms)
         };
         let times: Vec<_> = self.during.clone().filter(|ms| ms % every(*ms) == 0 && !omits(*ms)).collect();
         let turn = |ms: i64| self.turns.map(|(every, phase)| ms + (phase - ms).rem_euclid(every));

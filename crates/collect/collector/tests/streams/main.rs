@@ -11,6 +11,7 @@ mod pairs;
 mod rates;
 mod readings;
 mod reflectors;
+mod replays;
 mod restarts;
 mod returns;
 mod rig;

@@ -2,7 +2,7 @@
 
 use crate::export::Format::{Ipfix, Sflow};
 use crate::export::{Export, Senders};
-use crate::rig::Rig;
+use crate::rig::{COLLECTORS, Rig};
 
 /// The windows from 15 s after the first collector, which is down from 12 s on, has returned.
 async fn windows_after_a_return(exports: &[Export], second: i64) -> Vec<(bool, u64)> {
@@ -50,4 +50,19 @@ async fn an_agent_that_gets_its_first_lifes_name_is_no_late_copy_of_its_second()
     rig.start_collector(0);
     rig.run_until(60_000).await;
     assert_eq!(rig.windows(45..55).await, [(true, 10)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_router_is_awaited_though_its_collector_is_wiped_and_every_replica_restarts() {
+    let silent = Export::new(Ipfix, 0..12_000);
+    let other = Export { collector: 0, seed: 1, during: 0..40_000, ..silent.elsewhere() };
+    let mut rig = Rig::start(&[silent, other], 30).await;
+    rig.run_until(12_000).await;
+    rig.kill_collector(0);
+    rig.world.restore_disk(COLLECTORS[0], Default::default());
+    rig.restart_replicas().await;
+    rig.run_until(13_000).await;
+    rig.start_collector(0);
+    rig.run_until(40_000).await;
+    assert_eq!(rig.windows(15..35).await, [(false, 10)]);
 }

@@ -123,7 +123,36 @@ async fn a_loss_does_not_hide_that_slow_copies_have_begun_to_differ() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "a copy caused a block"]
-async fn known_issue_the_first_turns_of_two_copies_block_nothing() {
+async fn the_first_turns_of_two_copies_block_nothing() {
     assert!(is_right(4135, any_pair(4135), CALM).await, "a copy caused a block");
+}
+
+async fn assert_right(seeds: [u64; 2]) {
+    for (seed, (pair, restart)) in seeds.map(|seed| (seed, any_story(seed))) {
+        assert!(is_right(seed, pair, restart).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_export_that_loses_a_datagram_between_its_first_two_turns_blocks_nothing() {
+    for seed in [4135, 100_574, 200_139] {
+        let mut rig = Rig::start(&any_pair(seed)[1..], 75).await;
+        rig.run_until(8_000).await;
+        assert_eq!(rig.crossed_at, None, "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_copies_are_linked_by_single_records_that_have_waited_for_their_clock() {
+    assert_right([100_325, 200_662]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_has_just_restarted_completes_no_window_from_the_lesser_copy() {
+    assert_right([100_634, 100_940]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_copy_that_begins_to_lack_a_tenth_of_a_turn_completes_no_window() {
+    assert!(is_right(101_226, any_pair(101_226), CALM).await);
 }

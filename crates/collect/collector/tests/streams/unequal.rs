@@ -173,10 +173,19 @@ async fn copies_that_lose_much_and_repeat_their_records_block_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "shared records count twice"]
-async fn known_issue_copies_that_share_a_third_of_their_records_count_those_once() {
+async fn copies_that_share_a_third_of_their_records_count_those_once() {
     let first = Export { omits: Some((0, 0..2)), ..Export::new(Ipfix, 0..END) };
     let mut rig = Rig::start(&[first.clone(), Export { omits: Some((0, 3..4)), ..first.second() }], 75).await;
+    rig.run_until(END).await;
+    assert_eq!(wrong_windows(&mut rig).await, [], "shared records count twice");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "shared records count twice"]
+async fn known_issue_exports_that_share_a_tenth_of_their_records_count_those_once() {
+    let first = Export { omits: Some((0, 0..2)), ..Export::new(Ipfix, 0..END) };
+    let second = Export { omits: Some((0, 2..4)), keeps_one_in: Some(9), ..first.second() };
+    let mut rig = Rig::start(&[first, second], 75).await;
     rig.run_until(END).await;
     assert_eq!(wrong_windows(&mut rig).await, [], "shared records count twice");
 }

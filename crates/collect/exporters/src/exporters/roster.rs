@@ -124,6 +124,13 @@ impl Exporters {
         }
     }
 
+    /// The same for a copy that may be too old to speak of rates.
+    pub fn recall(&mut self, roster: &Roster) {
+        if self.now - self.started_at < GONE {
+            self.inherit(roster);
+        }
+    }
+
     /// Notes when the rates that were saved with a roster held. Earlier releases' rosters do not say.
     pub fn date_saved_rates(&mut self, roster: &Roster, saved_at: Time) {
         for rates @ ((name, ..), _) in self.decoder.domain_rates() {

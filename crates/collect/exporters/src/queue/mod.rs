@@ -393,7 +393,9 @@ impl Queue {
         }
 
         let missing = self.missing_before(heard.sequence).max(0) as f32;
-        let lost = ((missing + missing.min(2.0)) / self.numbers.get()) as Ms;
+        // Until its rhythm is known, lost datagrams may have left in a turn, and stand for no time.
+        let has_rhythm = self.usual_gap > 0 && self.numbers.is_known();
+        let lost = if has_rhythm { ((missing + missing.min(2.0)) / self.numbers.get()) as Ms } else { 0 };
         let pause = passed - lost.min(passed - self.usual_gap).max(0);
         let were_due = self.misses(pause - self.usual_gap)
             || self.numbers.get() * (pause - self.usual_gap) as f32 > MISSED;

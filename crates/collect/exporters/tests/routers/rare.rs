@@ -160,7 +160,7 @@ replay! {
     known_issue_complete_windows_are_right_7469: check_disturbed_windows(7_469) => "was placed at";
     known_issue_complete_windows_are_right_6820: check_in_any_trouble(6_820) => "(Window,";
     known_issue_prompt_sflow_leaves_windows_right_after_two_stalls: check_disturbed_windows(90_019_620) => "was placed at";
-    known_issue_a_lasting_flood_is_blocked_in_time_in_a_drain: check_lasting_when_disturbed(130_000_268, Sflow) => "due at";
+    a_lasting_flood_is_blocked_in_time_in_a_drain: check_lasting_when_disturbed(130_000_268, Sflow);
     a_lasting_flood_is_blocked_in_time_after_a_drain: check_lasting_when_disturbed(130_000_191, Sflow);
     known_issue_prompt_sflow_leaves_windows_right_in_a_thin_streams_delay: check_in_any_trouble(19_831) => "(Window,";
 }

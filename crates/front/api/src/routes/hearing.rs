@@ -89,7 +89,7 @@ pub(super) fn routers_of(api: &Api, collector: &NodeName) -> Option<BTreeSet<IpA
     Some(last.iter().filter(|it| it.state != ExporterState::Gone).map(|it| it.address).collect())
 }
 
-/// Names the routers that only the collectors which a plan retires hear in full.
+/// Names the routers that only the collectors which a plan retires, or drained ones, hear in full.
 pub(super) async fn left_unheard(api: &Api, plan: &Plan) -> Option<String> {
     let stays = |name: &NodeName| plan.with_role(Role::Collector).any(|it| it.name == *name);
     api.plan().ok()?.with_role(Role::Collector).find(|it| !stays(&it.name))?;
@@ -97,7 +97,10 @@ pub(super) async fn left_unheard(api: &Api, plan: &Plan) -> Option<String> {
     let exporters = cluster::exporters(State(api.clone())).await.0.exporters;
     let left =
         exporters.iter().filter(|it| it.is_live() && !stays(&it.collector)).map(|it| it.health.address);
-    let unheard = BTreeSet::from_iter(left.filter(|router| !hearing.collectors(*router).any(stays)));
+    let (drains, now) = (api.controller.drains(), api.controller.now());
+    let goes_on =
+        |name: &NodeName| stays(name) && !drains.in_force(now).any(|it| it.nodes.contains_key(name));
+    let unheard = BTreeSet::from_iter(left.filter(|router| !hearing.collectors(*router).any(goes_on)));
     (!unheard.is_empty()).then(|| {
         format!("without the retired collectors, none would hear {}", some_of(&Vec::from_iter(unheard)))
     })

@@ -354,3 +354,13 @@ fn a_download_that_kept_its_line_can_be_edited_but_not_replaced_by_a_second_one(
     save("cirrus,203.0.113.0/24\ndune,192.0.2.0/24\n");
     cluster.succeed(&["reload"]);
 }
+
+#[test]
+fn only_a_reload_retires_a_collector() {
+    let mut cluster = Cluster::start(BINARY, Spec { collectors: 2, ..Spec::default() });
+    cluster.succeed(&["retire", "collector-1"]);
+    restart_controllers(&mut cluster);
+    assert!(in_force(&cluster, "config").contains("name = \"collector-1\""));
+    cluster.succeed(&["reload"]);
+    assert!(!in_force(&cluster, "config").contains("name = \"collector-1\""));
+}

@@ -52,11 +52,21 @@ impl Prints {
         near.sort_by_key(|printed| !is_within(GUARD_MS / 4, printed));
         let threshold = near.iter().map(|printed| printed.listed_up_to()).min().unwrap_or(u32::MAX);
         let tried = &prints[..prints.partition_point(|print| *print <= threshold)];
-        if tried.iter().all(|print| near.iter().any(|printed| printed.has(*print))) {
-            return if tried.len() == prints.len() && prints.len() < PRINTS { Has::All } else { Has::Sample };
+        let is_here = |print: &u32| near.iter().any(|printed| printed.has(*print));
+        if tried.iter().all(is_here) {
+            return if tried.len() == prints.len()
+                && (prints.is_empty() || !prints.len().is_multiple_of(PRINTS))
+            {
+                Has::All
+            } else {
+                Has::Sample
+            };
         }
         let by_times = has_times(prints) || near.iter().any(|it| has_times(&it.prints));
-        let is_printed = self.unprinted_through < Some(sent.cover(places[1]).from.plus_ms(-GUARD_MS));
+        // If some are here, this is the right place. What has not come at all has not been counted either.
+        let unknown_through =
+            if tried.iter().any(is_here) { self.hidden_through } else { self.unprinted_through };
+        let is_printed = unknown_through < Some(sent.cover(places[1]).from.plus_ms(-GUARD_MS));
         if (are_kin || !by_times) && is_printed { Has::NotAll { by_times } } else { Has::Unknown }
     }
 }
@@ -71,6 +81,8 @@ pub(super) struct Surplus {
     is_by_times: bool,
     /// By how much the excused parcels have lately outlasted the others, up to twice [`HIDDEN_MS`].
     hidden_ms: i64,
+    /// The time of the parcels that have been found whole.
+    found_ms: i64,
 }
 
 impl Surplus {
@@ -86,6 +98,11 @@ impl Surplus {
     pub(super) fn is_possible(self, heard_at: Instant) -> bool {
         let is_new = self.seen.is_some_and(|(.., found_at)| heard_at - found_at < NEW);
         self.is_habit() || is_new || self.hidden_ms >= HIDDEN_MS
+    }
+
+    /// Whether a habit would have shown by now.
+    pub(super) fn is_tried(self) -> bool {
+        self.found_ms >= 2 * HABIT.0
     }
 
     /// What two feeds had while they were no copies says nothing of them once they are.
@@ -115,10 +132,13 @@ impl Surplus {
             let is_hidden = is_excused(sent.cover(sent.earlier_by(lag_ms)));
             let ms = sent.to.ms_since(sent.from).min(HIDDEN_MS / 4);
             self.hidden_ms = (self.hidden_ms + if is_hidden { ms } else { -ms }).clamp(0, 2 * HIDDEN_MS);
-            if !is_hidden && let Has::NotAll { by_times } = theirs.look_for((*sent, prints), lag_ms, are_kin)
-            {
-                self.seen = Some((self.seen.map_or(sent.to, |(first, ..)| first), sent.to, heard_at));
-                self.is_by_times = by_times;
+            match (!is_hidden).then(|| theirs.look_for((*sent, prints), lag_ms, are_kin)) {
+                Some(Has::NotAll { by_times }) => {
+                    self.seen = Some((self.seen.map_or(sent.to, |(first, ..)| first), sent.to, heard_at));
+                    self.is_by_times = by_times;
+                }
+                Some(Has::All | Has::Sample) => self.found_ms += ms,
+                Some(Has::Unknown) | None => {}
             }
         }
     }

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use floodwall_model::{Instant, Time};
-use floodwall_wire::dual::{PRINTS, Parcel, Stretch, UNTIMED};
+use floodwall_wire::dual::{MOST_PRINTS, PRINTS, Parcel, Stretch, UNTIMED};
 
 use super::GUARD_MS;
 use super::cadence::Cadence;
@@ -85,7 +85,7 @@ pub(super) struct Printed {
 impl Printed {
     /// It lists all of its prints up to this one.
     pub(super) fn listed_up_to(&self) -> u32 {
-        self.prints.get(PRINTS - 1).copied().unwrap_or(u32::MAX)
+        self.prints.last().copied().filter(|_| self.prints.len().is_multiple_of(PRINTS)).unwrap_or(u32::MAX)
     }
 
     pub(super) fn has(&self, print: u32) -> bool {
@@ -105,6 +105,8 @@ pub(super) struct Prints {
     run: Option<Stretch>,
     /// The latest sending whose fingerprints may not be here: it was folded or missed, or they are forgotten.
     pub(super) unprinted_through: Option<Time>,
+    /// The latest that has come, but was folded or is forgotten.
+    pub(super) hidden_through: Option<Time>,
 }
 
 impl Prints {
@@ -117,7 +119,12 @@ impl Prints {
     pub(super) fn add_folded(&mut self, sent: Stretch) {
         self.extend_run(sent);
         self.cadence.add_folded(sent);
-        self.may_lack_through(Some(sent.to));
+        self.hide_through(Some(sent.to));
+    }
+
+    fn hide_through(&mut self, sent: Option<Time>) {
+        self.hidden_through = self.hidden_through.max(sent);
+        self.may_lack_through(sent);
     }
 
     pub(super) fn may_lack_through(&mut self, sent: Option<Time>) {
@@ -128,7 +135,7 @@ impl Prints {
         let run_from = self.extend_run(parcel.sent);
         self.serial += 1;
         self.through = self.through.max(parcel.sent.to);
-        let prints = parcel.prints.iter().copied().take(PRINTS).collect();
+        let prints = parcel.prints.iter().copied().take(MOST_PRINTS).collect();
         self.recent.push_back(Printed {
             serial: self.serial,
             arrived: now,
@@ -142,8 +149,8 @@ impl Prints {
     }
 
     fn forget_oldest(&mut self) {
-        self.unprinted_through =
-            self.unprinted_through.max(self.recent.pop_front().map(|oldest| oldest.sent.to));
+        let oldest = self.recent.pop_front();
+        self.hide_through(oldest.map(|oldest| oldest.sent.to));
     }
 
     pub(super) fn tidy(&mut self, lag_ms: i64, now: Instant) {

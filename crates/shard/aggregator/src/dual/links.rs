@@ -3,7 +3,8 @@
 //! Routers in one flood often report the very same record, so one match shows little. Between kin it is enough to have
 //! their parcels compared. Any other two feeds are proved copies only by a whole series of varied records with the same times.
 //! Where their times cannot be compared, the order must be a random one. Senders that take turns, which two routers may both
-//! see, show themselves by a series that comes again. Many single records (`singles`) link two feeds too, but prove nothing.
+//! see, show themselves by a series that comes again, there or at any
+//! third router. Many single records (`singles`) link two feeds too, but prove nothing.
 //!
 //! Two routers can share a series now and then, but copies share some in every tick. So unless loss or a long delay explains why
 //! no more have come, a link between strangers lasts only as long as its proof.
@@ -23,6 +24,7 @@ use foldhash::HashMap;
 use super::landmarks::Landmarks;
 use super::receivers::LONGEST_LAG_MS;
 use super::singles::Singles;
+use super::strangers::{MATCH_WITHIN_MS, Strangers};
 
 /// A generation of recent clues ends at so many, or after this long. Two are kept, which are 14 MiB each when full.
 const GENERATION: (usize, Duration) = (220_000, Duration::from_secs(60));
@@ -111,6 +113,8 @@ struct Since {
     repeated: u16,
     /// Nothing but the order of their records has linked them.
     is_by_order: bool,
+    /// What [`Strangers::apart_ms`] was when they were linked.
+    apart_ms: i64,
     /// In how many ticks they have been proved copies.
     proofs: u16,
     /// How much later than the second the first had the latest proof.
@@ -156,23 +160,25 @@ impl<K: Copy + Eq + Hash> Memory<K> {
 #[derive(Default)]
 pub(super) struct Links {
     recent: Memory<Clue>,
-    singles: Singles,
+    pub(super) singles: Singles,
     /// A copy of traffic at 0.75 times a limit needs a third of a second to lift it over, and meets one of these sooner.
     near: Landmarks<160, { (LONGEST_LAG_MS / 1000) as u32 }>,
     /// A later copy meets these often enough to keep its link.
     far: Landmarks<8_000, 3_600>,
+    strangers: Strangers,
     /// Each in both orders.
     links: BTreeMap<(Feed, Feed), Since>,
     /// How many matches have not linked a pair, and when the last came.
     alike: BTreeMap<(Feed, Feed), (u16, Instant)>,
-    /// When each pair last had one series at different times.
+    /// When each pair last had one series at different times. A feed is paired with itself when it had one with any other.
     in_turn: BTreeMap<(Feed, Feed), Instant>,
 }
 
 impl Links {
     /// Returns whether two feeds have been linked or proved copies that were not before.
     ///
-    /// Records with no times can come again at any time, so they link a feed only to those that it `has_met`.
+    /// Records with no times can come again at any time, so they link a feed only to those that it `has_met`. Two first
+    /// turns have not met yet, so varied records also link the feeds that sent them in one turn.
     pub(super) fn add(
         &mut self,
         feed: Feed,
@@ -181,11 +187,17 @@ impl Links {
         now: Instant,
     ) -> bool {
         self.recent.age(now);
+        self.strangers.add(feed, clues);
         for ((_, other), since) in self.links.range_mut(feed.pairs()) {
             let could_match = u16::from(other.kin == feed.kin || !clues.series.is_empty());
             since.matched = since.matched.saturating_add(could_match);
             since.proved = since.proved.saturating_add(could_match);
         }
+        let may_link = |other, lag: Option<i32>| {
+            clues.numbered.is_none()
+                || has_met(other)
+                || lag.is_some_and(|lag| lag.unsigned_abs() <= SAME_TURN_MS)
+        };
         let (kin, mut is_news) = (feed.kin, false);
         let records = clues.records.iter().map(|&hash| (Clue::Record { kin, hash }, None));
         let numbered = clues.numbered.map(|hash| (Clue::Numbered { kin, hash }, None));
@@ -202,7 +214,7 @@ impl Links {
                     series.into_iter().flat_map(|hash| self.near.holders(hash).chain(self.far.holders(hash))),
                 )
                 .inspect(|it| has_come_again |= it.feed == feed && it.sent != own.sent)
-                .filter(|it| it.feed != feed && (clues.numbered.is_none() || has_met(it.feed)))
+                .filter(|it| it.feed != feed && may_link(it.feed, series.map(|_| own.sent_after(it))))
                 .map(|it| (it.feed, it.agrees_with(&own), own.sent.wrapping_sub(it.sent).cast_signed()))
                 .collect();
             self.recent.insert(clue, own);
@@ -216,10 +228,15 @@ impl Links {
                 match (clue, agrees) {
                     (_, Some(false)) if other.kin == kin => {}
                     (_, Some(false)) => {
-                        self.in_turn.insert(pair, now);
-                        is_news |= self.handle_repeat(pair);
+                        self.in_turn.extend([pair, (feed, feed), (other, other)].map(|it| (it, now)));
+                        is_news |=
+                            self.handle_repeat(pair) | self.end_tentative(feed) | self.end_tentative(other);
                     }
-                    (_, None) if self.in_turn.contains_key(&pair) => is_news |= self.handle_repeat(pair),
+                    (_, None) if self.has_fixed_order(pair) => is_news |= self.handle_repeat(pair),
+                    (_, None) if self.is_too_late(pair, lag) => {
+                        is_news |= self.handle_repeat(pair);
+                        self.note_alike(pair, now);
+                    }
                     (Clue::Record { .. } | Clue::Plain(_), _) if are_parts => {}
                     (Clue::Record { .. }, _) => is_news |= self.link(feed, other, false),
                     (Clue::Series(_) | Clue::Numbered { .. }, Some(true)) if !are_parts => {
@@ -236,8 +253,7 @@ impl Links {
                         if agrees.is_none() && has_come_again {
                             is_news |= self.handle_repeat(pair);
                         }
-                        let alike = self.alike.entry(pair).or_default();
-                        *alike = (alike.0.saturating_add(1), now);
+                        self.note_alike(pair, now);
                     }
                 }
             }
@@ -250,7 +266,7 @@ impl Links {
         }
         self.near.add(feed, clues, now);
         self.far.add(feed, clues, now);
-        self.add_singles(feed, clues, has_met, now) || is_news
+        self.add_singles(feed, clues, may_link, now) || is_news
     }
 
     /// Returns whether single records have linked two feeds that were not before.
@@ -258,14 +274,12 @@ impl Links {
         &mut self,
         feed: Feed,
         clues: &Clues,
-        has_met: impl Fn(Feed) -> bool,
+        may_link: impl Fn(Feed, Option<i32>) -> bool,
         now: Instant,
     ) -> bool {
         let mut is_news = false;
         for (other, lag) in self.singles.add(feed, clues, now) {
-            if (clues.numbered.is_none() || has_met(other))
-                && !self.in_turn.contains_key(&(feed.min(other), feed.max(other)))
-            {
+            if may_link(other, Some(lag)) && !self.in_turn.contains_key(&(feed.min(other), feed.max(other))) {
                 is_news |= self.link(feed, other, false);
                 for (pair, lag) in [((feed, other), i64::from(lag)), ((other, feed), -i64::from(lag))] {
                     self.links.entry(pair).and_modify(|it| {
@@ -289,12 +303,14 @@ impl Links {
             return false;
         }
         let is_news = !self.are_linked(one, other) || (is_proof && !self.are_proved(one, other));
+        let apart_ms = self.strangers.apart_ms(one, other);
         for pair in [(one, other), (other, one)] {
             let since = self.links.entry(pair).or_insert(Since {
                 matched: 0,
                 proved: u16::MAX,
                 repeated: 0,
                 is_by_order: false,
+                apart_ms,
                 proofs: 0,
                 lag_ms: None,
             });
@@ -313,8 +329,66 @@ impl Links {
     fn handle_repeat(&mut self, pair: (Feed, Feed)) -> bool {
         let Some(since) = self.links.get_mut(&pair) else { return false };
         since.repeated += 1;
-        (since.is_by_order || since.repeated >= REPEATED)
-            && self.links.remove(&pair).and(self.links.remove(&(pair.1, pair.0))).is_some()
+        (since.is_by_order || since.repeated >= REPEATED) && self.unlink(pair)
+    }
+
+    fn note_alike(&mut self, pair: (Feed, Feed), now: Instant) {
+        let alike = self.alike.entry(pair).or_default();
+        *alike = (alike.0.saturating_add(1), now);
+    }
+
+    /// Whether copies with this delay would have matched long before these two first did.
+    fn is_too_late(&self, (one, other): (Feed, Feed), lag_ms: i32) -> bool {
+        let link = self.links.get(&(one, other));
+        let apart_ms = link.map_or_else(|| self.strangers.apart_ms(one, other), |it| it.apart_ms);
+        lag_ms.unsigned_abs() > SAME_TURN_MS
+            && apart_ms > i64::from(lag_ms).abs() + MATCH_WITHIN_MS
+            && !self.are_sustained(one, other)
+    }
+
+    fn unlink(&mut self, pair: (Feed, Feed)) -> bool {
+        if self.are_sustained(pair.0, pair.1) {
+            self.strangers.former_copies.insert(pair);
+        }
+        self.links.remove(&pair).and(self.links.remove(&(pair.1, pair.0))).is_some()
+    }
+
+    /// Whether their order proves nothing. A third router shows that too, but cannot part two that are linked for good.
+    fn has_fixed_order(&self, (one, other): (Feed, Feed)) -> bool {
+        let is_in_turn = |one, other| self.in_turn.contains_key(&(one, other));
+        is_in_turn(one, other)
+            || (!self.are_linked(one, other) && (is_in_turn(one, one) || is_in_turn(other, other)))
+    }
+
+    /// Returns whether the feed had any such links.
+    fn end_tentative(&mut self, feed: Feed) -> bool {
+        let others: Vec<_> = self.tentative(feed).collect();
+        others.into_iter().fold(false, |is_news, other| self.unlink((feed, other)) | is_news)
+    }
+
+    /// The feeds to which only order has linked this one, either just now or after each had had records of its own.
+    pub(super) fn tentative(&self, feed: Feed) -> impl Iterator<Item = Feed> {
+        self.of(feed).filter(move |other| {
+            self.are_by_order(feed, *other)
+                && (self.links[&(feed, *other)].apart_ms > MATCH_WITHIN_MS
+                    || !self.are_sustained(feed, *other))
+        })
+    }
+
+    /// Whether a link may well end soon, and then have meant nothing. Two routers share a series now and then.
+    pub(super) fn is_on_trial(&self, feed: Feed, other: Feed) -> bool {
+        let were_apart = self.links.get(&(feed, other)).is_some_and(|it| it.apart_ms > MATCH_WITHIN_MS);
+        (were_apart && feed.kin != other.kin && !self.are_sustained(feed, other))
+            || self.tentative(feed).any(|it| it == other)
+    }
+
+    pub(super) fn are_by_order(&self, one: Feed, other: Feed) -> bool {
+        self.links.get(&(one.min(other), one.max(other))).is_some_and(|since| since.is_by_order)
+    }
+
+    /// Whether their link is worth remembering elsewhere.
+    pub(super) fn are_lasting(&self, one: Feed, other: Feed) -> bool {
+        !self.is_on_trial(one, other) || self.are_sustained(one, other)
     }
 
     pub(super) fn of(&self, feed: Feed) -> impl Iterator<Item = Feed> {
@@ -361,6 +435,7 @@ impl Links {
 
     /// Keeps the pairs that `keep` picks, and the feeds that it picks as a pair with themselves.
     pub(super) fn retain(&mut self, keep: impl Fn(Feed, Feed) -> bool, now: Instant) {
+        self.strangers.retain(|feed| keep(feed, feed));
         self.near.retain(|feed| keep(feed, feed));
         self.far.retain(|feed| keep(feed, feed));
         self.singles.retain(|feed| keep(feed, feed), now);

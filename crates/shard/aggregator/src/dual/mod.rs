@@ -27,6 +27,7 @@ mod receivers;
 mod singles;
 mod spares;
 mod split;
+mod strangers;
 mod suspects;
 #[cfg(test)]
 mod tests;
@@ -42,6 +43,7 @@ use floodwall_wire::delta::{Delta, Incarnation};
 use floodwall_wire::dual::{Clues, Folded, Parcel, Shared, Source, Stretch};
 use floodwall_wire::gap::{Gap, Reason};
 
+pub(crate) use self::receivers::LONGEST_TRIAL;
 use self::receivers::{Decision, Receiver, Receivers, Strays, widen};
 pub(crate) use self::spares::Doubled;
 use self::spares::Spares;
@@ -136,14 +138,27 @@ impl Arbiter {
         folded: &[Folded],
         now: Instant,
     ) -> bool {
+        for it in folded {
+            self.hear(Feed::new(it.source, id), name, now).prints.add_folded(it.sent);
+        }
+        self.admit_folded(id, folded)
+    }
+
+    /// Asks that again for sketches that have waited. If they may count, they must.
+    pub(crate) fn admit_folded(&mut self, id: CollectorId, folded: &[Folded]) -> bool {
         let feeds = || folded.iter().map(|folded| (Feed::new(folded.source, id), folded.sent));
-        feeds().for_each(|(feed, sent)| self.hear(feed, name, now).prints.add_folded(sent));
         let is_folded = |feed| feeds().any(|(other, _)| other == feed);
         let is_clear = feeds().all(|(feed, sent)| self.receivers.is_clear(feed, sent, is_folded));
         for (feed, sent) in feeds().filter(|_| is_clear) {
-            self.hear(feed, name, now).counted.insert(widen(sent, GUARD_MS / 2));
+            self.receivers.all.entry(feed).and_modify(|it| it.counted.insert(widen(sent, GUARD_MS / 2)));
         }
         is_clear
+    }
+
+    /// Whether what rules some sketches out may be a link that is about to be refuted.
+    pub(crate) fn may_yet_admit(&self, id: CollectorId, folded: &[Folded]) -> bool {
+        let (links, mut feeds) = (&self.receivers.links, folded.iter().map(|it| Feed::new(it.source, id)));
+        feeds.any(|feed| links.of(feed).any(|other| links.is_on_trial(feed, other)))
     }
 
     /// Takes the clues in an alarm. Returns whether [`Self::relations`] may have changed.

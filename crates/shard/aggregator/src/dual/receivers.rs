@@ -27,6 +27,8 @@ const DEFERENCE: Duration = Duration::from_millis(500);
 pub(super) const PRESENCE: Duration = Duration::from_secs(10);
 /// How long a parcel waits to learn whether it is a copy. In doubt it is left out.
 const LONGEST_WAIT: Duration = Duration::from_millis(1_500);
+/// How long it waits for a link that may lapse. That takes a busy feed up to two seconds.
+pub(crate) const LONGEST_TRIAL: Duration = Duration::from_secs(5);
 /// How long it waits if the little evidence that there is says that it is not.
 const SECOND_THOUGHTS: Duration = Duration::from_millis(900);
 /// Feeds are compared across a lag of up to this much.
@@ -303,7 +305,9 @@ impl Receivers {
 
     /// See [`floodwall_wire::dual::Shared::group`].
     pub(super) fn group(&self, feed: Feed) -> Option<Source> {
-        let copies = self.links.of(feed).filter(|other| self.likeness(feed, *other) != Likeness::Different);
+        let copies = self.links.of(feed).filter(|other| {
+            self.links.are_lasting(feed, *other) && self.likeness(feed, *other) != Likeness::Different
+        });
         copies.map(|other| other.source().min(feed.source())).min()
     }
 
@@ -386,13 +390,19 @@ impl Receivers {
     /// What becomes of a parcel whose time has been counted from `other`, which is its copy.
     fn audit(&self, feed: Feed, parcel: &Parcel, other: Feed) -> Decision {
         let (lag, are_kin) = (self.lag_ms(feed, other), feed.kin == other.kin);
-        let is_sure = are_kin
-            || self.links.are_sustained(feed, other)
-            || self.by_votes(feed, other) == Likeness::Copies;
+        let has = self.all[&other].prints.look_for((parcel.sent, &parcel.prints), lag, are_kin);
+        let is_sustained =
+            self.links.are_sustained(feed, other) || self.by_votes(feed, other) == Likeness::Copies;
+        // Order alone says nothing of records that have not been compared.
+        let is_shown = !self.links.are_by_order(feed, other)
+            || matches!(has, Has::All | Has::Sample)
+            || self.surplus(feed, other).is_tried()
+            || self.is_out_of_reach(feed, other);
+        let is_sure = are_kin || (is_sustained && is_shown);
         let is_lost = self.all[&other].has_lost_near(parcel.sent.cover(parcel.sent.earlier_by(lag)));
         let is_in_reach = lag > -OVERDUE_MS && !self.is_out_of_reach(feed, other);
         let may_yet_come = self.all[&other].prints.through.ms_since(parcel.sent.to) + lag <= GUARD_MS;
-        match self.all[&other].prints.look_for((parcel.sent, &parcel.prints), lag, are_kin) {
+        match has {
             _ if self.belie_declaration(feed, other) => Decision::Doubtful,
             _ if !is_sure => Decision::Wait,
             Has::All => Decision::Copy,
@@ -430,7 +440,9 @@ impl Receivers {
         }
         match self.by_votes(one, other) {
             _ if self.links.are_proved(one, other) => Likeness::Copies,
-            Likeness::Different | Likeness::SeemDifferent if !self.can_differ(one, other) => {
+            Likeness::Different | Likeness::SeemDifferent
+                if !self.can_differ(one, other) || self.links.singles.overlap(one, other) =>
+            {
                 Likeness::Unknown
             }
             likeness => likeness,
@@ -597,6 +609,7 @@ impl Receivers {
                 continue;
             }
             let pause = Duration::from_millis(rival.prints.cadence.pause_ms().unsigned_abs());
+            let patience = if self.links.is_on_trial(feed, other) { LONGEST_TRIAL } else { LONGEST_WAIT };
             let is_on_its_way = likeness == Likeness::Copies && replaying.contains(&other.collector);
             if self.may_have_counted(rival, feed, sent) {
                 match if likeness == Likeness::Copies {
@@ -604,7 +617,7 @@ impl Receivers {
                 } else {
                     Decision::Wait
                 } {
-                    Decision::Wait if waited >= LONGEST_WAIT + 2 * pause && !is_on_its_way => {
+                    Decision::Wait if waited >= patience + 2 * pause && !is_on_its_way => {
                         return Decision::Doubtful;
                     }
                     Decision::Wait => decision = Decision::Wait,

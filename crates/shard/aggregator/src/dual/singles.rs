@@ -63,7 +63,7 @@ fn cost_of(costs: &HashMap<Feed, u64>, (one, other): (Feed, Feed)) -> u64 {
 }
 
 impl Singles {
-    /// Returns the feeds that share more with this one than chance gives, each with how much later this one had a record.
+    /// Returns the strangers that share more with this one than chance gives, each with how much later this one had a record.
     pub(super) fn add(&mut self, feed: Feed, clues: &Clues, now: Instant) -> BTreeMap<Feed, i32> {
         self.recent.age(now);
         let mut matches = Vec::new();
@@ -78,9 +78,11 @@ impl Singles {
                 *self.costs.entry(feed).or_default() += if is_repeat { WORTH } else { 1 };
             }
             own.stamp.take_if(|_| is_repeat);
+            // Kin's parcels show what they share of records with no times.
+            let has_times = matches!(stamp, Stamp::Uptime(..) | Stamp::Unix(_));
+            let is_weighed = |other: Feed| other.kin != feed.kin || (has_times && other != feed);
             let first = matches.len();
-            for other in self.recent.holders(hash).filter(|it| it.feed.kin != feed.kin && coincide(&own, it))
-            {
+            for other in self.recent.holders(hash).filter(|it| is_weighed(it.feed) && coincide(&own, it)) {
                 if matches[first..].iter().all(|(known, _)| *known != other.feed) {
                     matches.push((other.feed, own.sent_after(&other)));
                 }
@@ -92,9 +94,15 @@ impl Singles {
             let cost = cost_of(&self.costs, pair);
             let points = (self.scores.get(&pair).map_or(0, |it| it.less(cost)) + WORTH).min(2 * ENOUGH);
             self.scores.insert(pair, Score { points, cost, matched_at: now });
-            points >= ENOUGH
+            points >= ENOUGH && other.kin != feed.kin
         });
         matches.into_iter().collect()
+    }
+
+    /// Whether two feeds have lately shared more than chance gives.
+    pub(super) fn overlap(&self, one: Feed, other: Feed) -> bool {
+        let pair = (one.min(other), one.max(other));
+        self.scores.get(&pair).is_some_and(|it| it.less(cost_of(&self.costs, pair)) >= ENOUGH)
     }
 
     pub(super) fn retain(&mut self, keep: impl Fn(Feed) -> bool, now: Instant) {

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Count, Epoch, NodeName, Time};
+use floodwall_model::{Count, Epoch, Instant, NodeName, Time};
 use floodwall_sketch::{Sketch, Snapshot};
 use floodwall_wire::delta::Delta;
+use floodwall_wire::dual::Folded;
 
 use super::Replica;
 use crate::counts::Delivered;
-use crate::dual::{Delivery, Ruling};
-use crate::streams::SILENCE;
+use crate::dual::{Delivery, LONGEST_TRIAL, Ruling};
+use crate::streams::{SILENCE, StreamId};
 use crate::{Now, minute_of};
 
 /// A replica that is behind lets sketches wait until they take this much memory.
@@ -29,8 +30,24 @@ const DEAR_RECORDS: u64 = 100_000;
 /// No collector sends anything for more seconds than this.
 const LONGEST_RATE: Epoch = 3600;
 
+/// A delta's own sketches, in which its folded sources are added up.
+pub(super) struct Sums {
+    stream: StreamId,
+    sequence: u64,
+    read_at: Time,
+    arrived: Instant,
+    folded: Vec<Folded>,
+    sketches: Vec<Sketch>,
+}
+
+impl Sums {
+    fn is_overdue(&self, now: Now) -> bool {
+        now.instant - self.arrived >= LONGEST_TRIAL
+    }
+}
+
 impl Replica {
-    pub fn handle_delta(&mut self, from: &NodeName, mut delta: Delta, now: Now) {
+    pub fn handle_delta(&mut self, from: &NodeName, delta: Delta, now: Now) {
         let (stream, read_at) = ((self.streams.id(from), delta.incarnation), delta.read_at);
         if !self.streams.is_next(stream, delta.sequence) {
             self.arbiter.handle_break(stream.0, read_at);
@@ -46,12 +63,12 @@ impl Replica {
         }
         self.metrics.delta_bytes.inc_by(delta.all_sketches().map(Sketch::size).sum::<usize>() as u64);
         self.arbiter.handle_groups(stream.0, from, &delta, now.instant);
-        if !self.arbiter.handle_folded(stream.0, from, &delta.exports.folded, now.instant) {
-            self.metrics.blocks_refused.inc_by(delta.sketches.drain(..).len() as u64);
-        }
-        for sketch in delta.sketches {
-            let sources = delta.exports.folded.iter().map(|folded| folded.source).collect();
-            self.count(Delivered { stream, sequence: Some(delta.sequence), sources, sketch }, read_at, now);
+        let (sequence, folded, sketches) = (delta.sequence, delta.exports.folded, delta.sketches);
+        let sums = Sums { stream, sequence, read_at, arrived: now.instant, folded, sketches };
+        if self.arbiter.handle_folded(stream.0, from, &sums.folded, now.instant) {
+            self.count_sums(sums, now);
+        } else {
+            self.hold_or_refuse(sums, now);
         }
         let sketches = delta.exports.parcels.iter().flat_map(|parcel| &parcel.sketches);
         let sketches = sketches.map(|sketch| (sketch.epochs.start, sketch.plan));
@@ -77,6 +94,21 @@ impl Replica {
             }
         }
         self.handle_attributions(stream.0, delta.attributions, now);
+    }
+
+    fn count_sums(&mut self, Sums { stream, sequence, read_at, folded, sketches, .. }: Sums, now: Now) {
+        for sketch in sketches {
+            let sources = folded.iter().map(|folded| folded.source).collect();
+            self.count(Delivered { stream, sequence: Some(sequence), sources, sketch }, read_at, now);
+        }
+    }
+
+    fn hold_or_refuse(&mut self, sums: Sums, now: Now) {
+        if !sums.is_overdue(now) && self.arbiter.may_yet_admit(sums.stream.0, &sums.folded) {
+            self.held_sums.push(sums);
+        } else {
+            self.metrics.blocks_refused.inc_by(sums.sketches.len() as u64);
+        }
     }
 
     fn count(&mut self, delivered: Delivered, read_at: Time, now: Now) {
@@ -134,8 +166,15 @@ impl Replica {
         }
     }
 
-    /// Counts or leaves out the parcels that have waited long enough.
+    /// Counts or leaves out the sums and parcels that have waited long enough.
     pub(super) fn review_parcels(&mut self, now: Now) {
+        for sums in std::mem::take(&mut self.held_sums) {
+            if !sums.is_overdue(now) && self.arbiter.admit_folded(sums.stream.0, &sums.folded) {
+                self.count_sums(sums, now);
+            } else {
+                self.hold_or_refuse(sums, now);
+            }
+        }
         self.arbiter.handle_time(now.instant);
         self.apply_rulings(now);
     }

@@ -86,6 +86,8 @@ pub struct Replica {
     detector: Detector,
     lookouts: Lookouts<Detector>,
     arbiter: Arbiter,
+    /// They wait to learn whether two of their sources are copies.
+    held_sums: Vec<deltas::Sums>,
     is_behind: bool,
     is_rationed: bool,
     /// Whether it was so at its last acknowledgements.
@@ -135,6 +137,7 @@ impl Replica {
             detector: Detector::new(plans.clone(), now.time),
             lookouts: Lookouts::default(),
             arbiter: Arbiter::default(),
+            held_sums: Vec::new(),
             is_behind: false,
             is_rationed: false,
             has_said_rationed: false,

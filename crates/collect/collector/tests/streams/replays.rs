@@ -1,0 +1,79 @@
+//! Routers that see the same senders in the same order, one after another, are no copies.
+
+use crate::export::Format::{Ipfix, Sflow, V5};
+use crate::export::{Export, Senders};
+use crate::rig::Rig;
+use crate::unequal::END;
+
+/// The sFlow agent's times cannot be compared with the others', but theirs show that the order is fixed.
+#[tokio::test(start_paused = true)]
+async fn three_routers_that_come_to_go_through_one_list_of_senders_add_up_in_every_window() {
+    for leads in [[0, 1_300, 2_600], [2_600, 1_300, 0], [0, 500, 300], [0, 4_000, 8_000]] {
+        let router = |nth: usize| Export {
+            from: ([127, 0, 0, 9 + nth as u8], 4000).into(),
+            senders: Senders::List(8_000),
+            seed: nth as u64,
+            lead: leads[nth],
+            ..Export::new([V5, Ipfix, Sflow][nth], 0..END)
+        };
+        let mut rig = Rig::start(&[0, 1, 2].map(router), 20).await;
+        rig.run_until(END).await;
+        assert_eq!(rig.windows(7..22).await, [(true, 30)], "{leads:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_only_their_order_has_linked_stay_so_when_a_third_router_has_that_order_too() {
+    let flows = Export { senders: Senders::List(8_000), ..Export::new(Ipfix, 0..END) };
+    let samples = Export { format: Sflow, ..flows.elsewhere() };
+    let third = Export { from: ([127, 0, 0, 11], 4000).into(), seed: 1, lead: 1_300, ..flows.clone() };
+    let mut rig = Rig::start(&[flows, samples, third], 40).await;
+    rig.run_until(END).await;
+    assert_eq!((rig.windows(7..22).await, rig.crossed_at), (vec![(true, 20)], None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn order_alone_completes_no_window_before_the_records_have_been_compared() {
+    let first = Export { senders: Senders::List(0), lacks_one_in: Some(50), ..Export::new(Ipfix, 0..END) };
+    let second =
+        Export { format: Sflow, lead: 10_000, lacks_one_in: None, during: 500..END, ..first.elsewhere() };
+    let mut rig = Rig::start(&[first, second], 20).await;
+    rig.run_until(END).await;
+    let windows = rig.windows(7..19).await;
+    assert!(!windows.contains(&(true, 10)), "{windows:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_order_links_two_exports_only_if_it_has_matched_from_their_start() {
+    for (from, lead, tenths) in [(10_000, -1_300, 20), (0, -1_300, 10), (10_000, 0, 10)] {
+        let first = Export { senders: Senders::List(from), ..Export::new(V5, 0..END) };
+        let second =
+            Export { format: Sflow, seed: 1, lead, collector: 0, during: 500..END, ..first.elsewhere() };
+        let mut rig = Rig::start(&[first, second], 20).await;
+        rig.run_until(END).await;
+        let settled = if tenths == 20 { 7 } else { 16 };
+        assert_eq!(rig.windows(settled..21).await, [(true, tenths)], "{from}, {lead}");
+        assert_eq!(rig.suspicions().contains(&"alike".into()), tenths == 20);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_series_that_two_routers_share_by_chance_costs_their_collector_no_window() {
+    for format in [Ipfix, Sflow] {
+        let first = Export::new(V5, 0..END);
+        let second = Export { format, collector: 0, seed: 1, borrows: 10_000..10_120, ..first.elsewhere() };
+        let mut rig = Rig::start(&[first, second], 30).await;
+        rig.run_until(END).await;
+        assert_eq!(rig.windows(7..21).await, [(true, 20)], "{format:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_exports_that_are_copies_for_two_seconds_do_not_count_twice_then() {
+    let first = Export::new(V5, 0..END);
+    let second = Export { collector: 0, seed: 1, borrows: 10_000..12_000, ..first.elsewhere() };
+    let mut rig = Rig::start(&[first, second], 30).await;
+    rig.run_until(END).await;
+    let windows = rig.windows(10..12).await;
+    assert!(windows.iter().all(|(_, tenths)| *tenths <= 11), "{windows:?}");
+}

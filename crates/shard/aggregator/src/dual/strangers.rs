@@ -1,0 +1,50 @@
+//! For how long two feeds have had the chance to share a series.
+//!
+//! A delayed copy matches as soon as both feeds have been heard for as long as its delay. Two that begin to match much later
+//! are routers that see the same senders, one after the other.
+
+use std::collections::BTreeSet;
+
+use floodwall_alarm::Feed;
+use floodwall_wire::dual::{Clues, Stretch};
+use foldhash::HashMap;
+
+use super::links::SAME_TURN_MS;
+
+/// Copies that lose nothing share a series within this time.
+pub(super) const MATCH_WITHIN_MS: i64 = 5_000;
+
+#[derive(Default)]
+pub(super) struct Strangers {
+    /// The time in which each feed has sent series with no pause and no loss, and how many numbers it had skipped before.
+    unbroken: HashMap<Feed, (Stretch, Option<u32>)>,
+    /// The pairs that have been copies, each with the lesser feed first.
+    pub(super) former_copies: BTreeSet<(Feed, Feed)>,
+}
+
+impl Strangers {
+    pub(super) fn add(&mut self, feed: Feed, clues: &Clues) {
+        if clues.series.is_empty() {
+            return;
+        }
+        let skipped = clues.run.map(|run| run.skipped);
+        let before = self.unbroken.get(&feed).filter(|(sent, had_skipped)| {
+            *had_skipped == skipped && sent.is_within(2 * i64::from(SAME_TURN_MS), clues.sent)
+        });
+        self.unbroken.insert(feed, (before.map_or(clues.sent, |(sent, _)| sent.cover(clues.sent)), skipped));
+    }
+
+    /// Of two feeds that are not linked.
+    pub(super) fn apart_ms(&self, one: Feed, other: Feed) -> i64 {
+        let length = |feed| self.unbroken.get(&feed).map_or(0, |(sent, _)| sent.to.ms_since(sent.from));
+        match self.former_copies.contains(&(one.min(other), one.max(other))) {
+            true => 0,
+            false => length(one).min(length(other)),
+        }
+    }
+
+    pub(super) fn retain(&mut self, keep: impl Fn(Feed) -> bool) {
+        self.unbroken.retain(|feed, _| keep(*feed));
+        self.former_copies.retain(|(one, other)| keep(*one) && keep(*other));
+    }
+}
