@@ -224,6 +224,12 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [An operator's narrow rule kept a flood's protocol for good](operators-rule-keeps-flood.md)
 - [An operator's rule shed a flood's protocol in mid-flood](operators-rule-sheds-a-flood.md)
 - [An order that ran out in mid-flood left a gap](order-expired-in-mid-flood.md)
+- [An order that shared a counter left a gap for a hidden flood](order-shared-its-counter.md)
+- [Trusted traffic under an operator's blackhole was reported as an attack](blackholes-last-drops-were-a-flood.md)
+- [A diverted rule was installed though no router had its drop](diverted-rule-installed-without-its-drop.md)
+- [A restore put an expired blackhole back for a moment](restore-revived-an-expired-order.md)
+- [An order that ran out while nothing could be committed released its flood](order-ran-out-in-an-outage.md)
+- [An ordered step that ran out took the flood's own step with it](ordered-step-took-the-floods-step.md)
 - [An expired order stayed for another match's flood](expired-order-stayed.md)
 - [An order that ran out left a whole protocol dropped, or a gap beside another match](order-ended-as-a-whole-protocol.md)
 - [Counters were taken for a flood that they did not prove](counters-taken-for-the-wrong-flood.md)

@@ -109,11 +109,13 @@ pub struct Scope {
     /// A prefix in the filter's target, less the narrower filters and rows inside it. `None` if the counter covers the whole
     /// target, and a wider prefix if it holds other addresses' packets too.
     pub cell: Option<IpNet>,
+    /// Only orders that are about to run out hit them.
+    pub is_ending: bool,
 }
 
 impl Scope {
     /// That of a counter which is posted for a target.
-    pub const WHOLE: Self = Self { classes: ClassSet::ALL, cell: None };
+    pub const WHOLE: Self = Self { classes: ClassSet::ALL, cell: None, is_ending: false };
 
     /// That of a counter of which any part, or none, was going to a target.
     pub fn shared(target: IpNet) -> Self {

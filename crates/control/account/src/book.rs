@@ -203,6 +203,7 @@ impl Book {
             unexported: None,
             is_reported: roll.silent.is_clear() || !may_have_dropped,
             lacks_counters: roll.lacks_counters,
+            is_present: roll.versions.is_some_and(|((oldest, _), _)| oldest >= self.changed_in),
             gauge: roll
                 .gauge(&first)
                 .filter(|_| is_steady && is_everywhere && first.effect == self.period().effect),

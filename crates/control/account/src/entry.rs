@@ -42,6 +42,22 @@ pub(crate) struct Counted {
 }
 
 impl Counted {
+    fn add(&mut self, counter: &Counter, is_exported: bool) {
+        self.added += counter.added;
+        self.early += counter.early;
+        self.rate += counter.rate;
+        if self.place == Place::Shared {
+            self.backlog += counter.rate;
+        } else {
+            self.backlog += counter.backlog;
+            self.risen += counter.risen;
+        }
+        self.counters += 1;
+        if is_exported {
+            self.exported += counter.rate;
+        }
+    }
+
     pub(crate) fn sure_rate(&self) -> Volume {
         self.rate.less(self.backlog)
     }
@@ -59,6 +75,8 @@ pub(crate) struct Entry {
     /// For how many seconds after its own its export went on rising.
     pub(crate) rose_for: Epoch,
     pub(crate) counted: SmallVec<[Counted; 1]>,
+    /// Those of its own filter's counters that hold only what ending orders stop, once more by themselves.
+    pub(crate) ending: Vec<Counted>,
     /// What each shard has seen going to its rows inside the target.
     pub(crate) inner_rows: Vec<(ShardId, ByClass)>,
     /// The highest load that it puts on any target in those rows.
@@ -83,19 +101,13 @@ impl Entry {
             self.counted.push(Counted { classes, place, ..Counted::default() });
             self.counted.len() - 1
         });
-        let sum = &mut self.counted[at];
-        sum.added += counter.added;
-        sum.early += counter.early;
-        sum.rate += counter.rate;
-        if place == Place::Shared {
-            sum.backlog += counter.rate;
-        } else {
-            sum.backlog += counter.backlog;
-            sum.risen += counter.risen;
-        }
-        sum.counters += 1;
-        if is_exported {
-            sum.exported += counter.rate;
+        self.counted[at].add(counter, is_exported);
+        if counter.scope.is_ending && place == Place::OwnRow {
+            let at = self.ending.iter().position(|it| it.classes == classes);
+            let mut sum =
+                at.map_or(Counted { classes, place, ..Counted::default() }, |at| self.ending.remove(at));
+            sum.add(counter, is_exported);
+            self.ending.push(sum);
         }
     }
 

@@ -48,6 +48,8 @@ pub struct Second {
     pub(crate) lacks_counters: bool,
     /// Set if every edge had the filter that is still in force, and counted its drops.
     pub(crate) gauge: Option<Gauge>,
+    /// The edges that have reported it had the rule as it is now.
+    pub(crate) is_present: bool,
 }
 
 /// A second's traffic as a multiple of a limit.
@@ -233,6 +235,14 @@ impl Second {
         }
         parts.retain(|(_, part)| *part != Volume::ZERO);
         parts
+    }
+
+    /// The least that only ending orders stopped of some classes, by counter. A second from before the filter last changed has
+    /// none, since a match may have come for that traffic.
+    pub fn left_to_ending_orders(&self, classes: ClassSet) -> Vec<(ClassSet, Volume)> {
+        let counters =
+            self.entry.ending.iter().filter(|it| self.is_present && it.classes.without(classes).is_empty());
+        counters.map(|it| (it.classes, Together::of([it].into_iter(), |_| Volume::ZERO).in_span)).collect()
     }
 
     /// The load on whichever of the limits is surely the most exceeded.

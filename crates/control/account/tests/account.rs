@@ -80,7 +80,7 @@ fn line(target: &str, scope: Scope, count: u64, total: u64) -> Dropped {
 }
 
 fn scope(protocol: Protocol, cell: Option<&str>) -> Scope {
-    Scope { classes: protocol.classes(), cell: cell.map(net) }
+    Scope { classes: protocol.classes(), cell: cell.map(net), ..Scope::WHOLE }
 }
 
 fn drops(epoch: Epoch, filters: Vec<Dropped>) -> Drops {
@@ -154,8 +154,10 @@ fn a_counter_for_a_whole_target_is_no_vectors_figure() {
         [(Protocol::Tcp.classes(), vec![]), (Class::Syn.into(), vec![(Class::Syn, packets(700))])]
     {
         let mut account = account(1);
-        account
-            .handle_drops(&edge(0), &drops(5, vec![line(SUBNET, Scope { classes, cell: None }, 700, 700)]));
+        account.handle_drops(
+            &edge(0),
+            &drops(5, vec![line(SUBNET, Scope { classes, ..Scope::WHOLE }, 700, 700)]),
+        );
         let second = account.second(net(SUBNET), 5);
         assert_eq!((second.offered(ClassSet::ALL).least, second.vectors()), (packets(700), vectors));
     }

@@ -101,9 +101,7 @@ trait Edge {
 #[derive(Debug, PartialEq)]
 struct Counted {
     target: IpNet,
-    classes: ClassSet,
-    /// `None` for anywhere in the target.
-    cell: Option<IpNet>,
+    scope: Scope,
     dropped: Volume,
 }
 
@@ -338,9 +336,7 @@ impl Keeper {
     }
 
     fn pass_on(&self, drops: Vec<Counted>) {
-        self.handle.count_drops(
-            drops.into_iter().map(|it| (it.target, Scope { classes: it.classes, cell: it.cell }, it.dropped)),
-        );
+        self.handle.count_drops(drops.into_iter().map(|it| (it.target, it.scope, it.dropped)));
     }
 
     fn note_what_is_installed(&mut self, edge: &impl Edge, order: &Order) {

@@ -5,7 +5,8 @@
 //! They cannot do so for a flood that is not exported. So just before the order ends, the part of it that stops the flood
 //! becomes the rule's automatic matches, and those end on quiet.
 //!
-//! Traffic is known by class, and not by match. What a match that stays can have hit is therefore no reason to keep an order.
+//! Traffic is known by class, and not by match. What a match that stays can have hit is therefore no reason to keep an order,
+//! unless the edges have counted the ending orders apart, as nftables does.
 
 use std::cmp::Reverse;
 
@@ -56,8 +57,13 @@ impl Decider {
                 });
             let dropped =
                 watch.standing.dropped_flood.filter(|(epoch, _)| is_fresh(Time::start_of(*epoch), now));
-            let mut matching =
-                inherited(rule, proved.or(dropped.map(|(_, classes)| classes & exposed))?, by)?;
+            // A match that has come since may have taken the flood over.
+            let open = if watch.standing.version == rule.version && all_noticed_end(rule, by) {
+                ClassSet::ALL
+            } else {
+                exposed
+            };
+            let mut matching = inherited(rule, proved.or(dropped.map(|(_, classes)| classes & open))?, by)?;
             matching
                 .fingerprint
                 .take_if(|_| plan.customers.row_around(target).is_some_and(|row| row.by_protocol));
@@ -85,6 +91,11 @@ fn exposed(rule: &Rule, by: Time) -> ClassSet {
     ClassSet::ALL.without(staying.iter().fold(rule.filter.classes.as_matched(), |all, it| all | it.classes()))
 }
 
+/// Whether all the orders that edges count as ending do so `by` some time.
+fn all_noticed_end(rule: &Rule, by: Time) -> bool {
+    rule.orders.iter().all(|it| it.ending_from.is_none() || it.until.is_some_and(|until| until <= by))
+}
+
 /// A recent second whose drops alone were over a limit that someone chose, and its flooded classes that only the next orders to end
 /// can have stopped. Counters are not sampled, so they need no test of chance. A second that has been read comes first, since the
 /// export may tell the classes in a counter apart.
@@ -95,7 +106,8 @@ pub(crate) fn dropped_flood(
 ) -> Option<(Epoch, ClassSet)> {
     let next =
         rule.orders.iter().filter_map(|it| it.until).min().filter(|it| it.ms_since(now) <= FRESH_MS)?;
-    let (target, classes) = (rule.target(), exposed(rule, next.max(now.plus_ms(AHEAD_MS))));
+    let by = next.max(now.plus_ms(AHEAD_MS));
+    let (target, classes) = (rule.target(), exposed(rule, by));
     // A wider target's drops may all be one host's.
     let row = plan.customers.row_around(target).filter(|_| target.prefix_len() == target.max_prefix_len())?;
     let overall = ClassLimit { classes: ClassSet::ALL, limit: row.chosen_limit(target) };
@@ -108,7 +120,9 @@ pub(crate) fn dropped_flood(
                 second.load(&[ClassLimit { classes, limit }])?.least.min(limit.load(second.dropping().least));
             (load >= 1.0).then(|| heaviest(second.hit_parts(classes), limit))?
         });
-        Some((second.is_read(), (epoch, each.reduce(|all, more| all | more)?)))
+        let limits = row.limits.by_class.iter().chain([&overall]).filter(|_| all_noticed_end(rule, by));
+        let apart = limits.filter_map(|on| heaviest(second.left_to_ending_orders(on.classes), on.limit));
+        Some((second.is_read(), (epoch, each.chain(apart).reduce(|all, more| all | more)?)))
     });
     floods.max_by_key(|(is_read, _)| *is_read).map(|(_, flood)| flood)
 }

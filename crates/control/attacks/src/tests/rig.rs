@@ -202,7 +202,7 @@ impl Controller {
             let earlier = std::mem::replace(&mut last_dropped, dropped.clone());
             let before = |classes| earlier.iter().find(|it| it.0 == classes).map_or(0, |it| it.1);
             let counters = dropped.iter().map(|&(classes, count)| Counter {
-                scope: Scope { classes, cell: None },
+                scope: Scope { classes, ..Scope::WHOLE },
                 added: packets(count),
                 rate: packets(count),
                 backlog: Volume::ZERO,

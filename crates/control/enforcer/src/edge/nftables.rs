@@ -8,13 +8,15 @@
 //! Counters are kept through that. A table that holds anything of another form is replaced whole.
 
 mod chains;
+mod passes;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::Stdio;
+use std::sync::Arc;
 
-use floodwall_model::{Match, Volume};
+use floodwall_model::{Filter, Match, Volume};
 use ipnet::IpNet;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -23,7 +25,8 @@ use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::chains::{Chain, MOST_CELLS, chain_name, scope_of, target_of};
+use self::chains::{Chain, MOST_CELLS, chain_name, limit_kind, scope_of, target_of};
+use self::passes::later_passes;
 use super::{Counted, Edge, EdgeError, Lack, Terms, possible};
 use crate::wanted::Filters;
 
@@ -37,6 +40,8 @@ pub(super) struct Nftables {
     wanted: BTreeMap<String, Chain>,
     /// What each of them was made from.
     sources: BTreeMap<IpNet, Source>,
+    /// The [`later_passes`], as they were last read.
+    passes: BTreeSet<u32>,
     table: Known,
     has_written: bool,
     /// What has been read and not returned, because the reading was cancelled.
@@ -44,7 +49,7 @@ pub(super) struct Nftables {
 }
 
 /// A filter's spared ranges, its matches and the cells inside it.
-type Source = (Vec<IpNet>, Vec<Match>, Vec<IpNet>);
+type Source = (Vec<IpNet>, [Vec<Match>; 2], Vec<IpNet>);
 
 /// The table as it was last listed, with the changes since.
 #[derive(Debug, Default)]
@@ -66,6 +71,9 @@ struct Known {
 
 impl Edge for Nftables {
     async fn inspect(&mut self) -> Result<Vec<Counted>, EdgeError> {
+        if !self.has_written || self.wanted.values().any(|chain| !chain.limits.is_empty()) {
+            self.read_passes().await;
+        }
         // This makes the table if it is gone, and wakes it if it is dormant. The JSON of nft 1.0.6 cannot tell
         // which tables are dormant: it has stray memory in place of their flags.
         nft(&["add", "table", "inet", "floodwall"], "").await?;
@@ -97,11 +105,13 @@ impl Edge for Nftables {
                 before.last().is_some_and(|spared| spared.contains(cell))
             };
             let cells: Vec<_> = cells.filter(|cell| !is_spared(cell)).take(MOST_CELLS + 1).collect();
-            let source =
-                (filter.except.clone(), possible(filter.matches(), target, terms.trusted).collect(), cells);
+            let matches = staying_and_ending(filter)
+                .map(|it| possible(it.into_iter(), target, terms.trusted).collect());
+            let source = (filter.except.clone(), matches, cells);
             let (name, source) = (chain_name(target), &*self.sources.entry(target).or_insert(source));
             let chain = old.remove(&name).filter(|_| sources.get(&target) == Some(source));
-            (name, chain.unwrap_or_else(|| Chain::filter(target, &source.0, source.1.clone(), &source.2)))
+            let new = || Chain::filter(target, &source.0, source.1.clone(), &source.2, &self.passes);
+            (name, chain.unwrap_or_else(new))
         });
         self.wanted = chains.collect();
     }
@@ -139,6 +149,32 @@ impl Edge for Nftables {
     }
 }
 
+impl Nftables {
+    /// A machine that cannot list its interfaces must still block.
+    async fn read_passes(&mut self) {
+        let json = run("ip", &["-json", "-details", "link"], "").await.unwrap_or_default();
+        let passes = serde_json::from_slice::<Vec<_>>(&json).map(|all| later_passes(&all));
+        if let Some(passes) = passes.ok().filter(|it| *it != self.passes) {
+            self.passes = passes;
+            self.sources.clear();
+        }
+    }
+}
+
+/// A filter's matches, with its ending orders apart if they can come last. They then count just what their end would let through.
+fn staying_and_ending(filter: &Filter) -> [Vec<Match>; 2] {
+    let ordered = filter.manual_matches().zip(filter.ordered());
+    let ending = Vec::from_iter(ordered.filter_map(|(it, order)| order.ending_from.and(Some(it))));
+    if let Some(strictest) = ending.iter().map(|it| it.action.allowed_bps()).min() {
+        let mut rest = filter.clone();
+        rest.manual.iter_mut().for_each(|it| Arc::make_mut(it).matches.retain(|it| it.ending_from.is_none()));
+        if rest.matches().map(|it| it.action.allowed_bps()).max().is_some_and(|it| it <= strictest) {
+            return [rest.matches().collect(), ending];
+        }
+    }
+    [filter.matches().collect(), Vec::new()]
+}
+
 impl Known {
     /// Takes a listing as what is known, and returns how the counters have grown.
     fn read(&mut self, listing: Listing) -> Vec<Counted> {
@@ -161,7 +197,7 @@ impl Known {
             } else if let Some(rule) = object.rule {
                 digest(&rule.chain, rule.expr.get());
                 self.chains.entry(rule.chain).or_default().push(rule.comment);
-            } else if let Some(limit) = object.limit {
+            } else if let Some(limit) = object.limit.or(object.set) {
                 digest(&limit.name, &limit.terms.to_string());
                 self.limits.insert(limit.name);
             } else if let Some(Counter { name, packets, bytes }) = object.counter {
@@ -169,14 +205,9 @@ impl Known {
                 // What a counter held when this process first saw it was dropped nobody knows when. The same goes for
                 // one that has fallen, or came with a saved ruleset.
                 if let Some(old) = before.counters.get(&name).filter(|_| is_same_table)
-                    && let Some((target, classes, cell)) = scope_of(&name)
+                    && let Some((target, scope)) = scope_of(&name)
                 {
-                    drops.push(Counted {
-                        target,
-                        classes,
-                        cell,
-                        dropped: now.zip(*old, u64::saturating_sub),
-                    });
+                    drops.push(Counted { target, scope, dropped: now.zip(*old, u64::saturating_sub) });
                 }
                 self.counters.insert(name, now);
             }
@@ -214,7 +245,7 @@ impl Known {
         let used: BTreeSet<_> =
             wanted.values().flat_map(|it| it.counters.iter().chain(it.limits.keys())).collect();
         let limits = self.limits.extract_if(.., |name| !used.contains(name));
-        script.extend(limits.map(|name| format!("delete limit {TABLE} {name}")));
+        script.extend(limits.map(|name| format!("delete {} {TABLE} {name}", limit_kind(&name))));
         self.idle = self.counters.keys().filter(|name| !used.contains(name)).cloned().collect();
         script
     }
@@ -229,16 +260,15 @@ impl Known {
             self.counters.entry(counter.clone()).or_default();
             script.push(format!("add counter {TABLE} {counter}"));
         }
-        for (limit, bps) in &chain.limits {
+        for (limit, terms) in &chain.limits {
             // A new limit lets a second's worth through at once, so a genuine one is kept.
             let is_there = !self.limits.insert(limit.clone());
             if is_there && self.genuine.contains_key(limit) {
                 continue;
             }
-            script.extend(is_there.then(|| format!("delete limit {TABLE} {limit}")));
-            // The kernel multiplies the rate by a second's nanoseconds, which must fit in 64 bits.
-            let bytes = (bps / 8).clamp(1, u64::MAX / 1_000_000_000);
-            script.push(format!("add limit {TABLE} {limit} {{ rate over {bytes} bytes/second; }}"));
+            let kind = limit_kind(limit);
+            script.extend(is_there.then(|| format!("delete {kind} {TABLE} {limit}")));
+            script.push(format!("add {kind} {TABLE} {limit} {{ {terms}; }}"));
             self.genuine.insert(limit.clone(), None);
         }
         let Chain { rules, digest, .. } = chain;
@@ -256,11 +286,15 @@ impl Known {
 }
 
 async fn nft(arguments: &[&str], input: &str) -> Result<Vec<u8>, EdgeError> {
-    let mut command = Command::new("nft");
+    run("nft", arguments, input).await
+}
+
+async fn run(program: &str, arguments: &[&str], input: &str) -> Result<Vec<u8>, EdgeError> {
+    let mut command = Command::new(program);
     command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.kill_on_drop(true).spawn()?;
     let mut stdin = child.stdin.take().expect("stdin is piped");
-    // If nft stops reading, its exit status says why.
+    // If it stops reading, its exit status says why.
     let write = async move { drop(stdin.write_all(input.as_bytes()).await) };
     let output = tokio::join!(biased; write, child.wait_with_output()).1?;
     if !output.status.success() {
@@ -284,6 +318,7 @@ struct Object {
     rule: Option<Rule>,
     counter: Option<Counter>,
     limit: Option<Limit>,
+    set: Option<Limit>,
 }
 
 impl Object {
@@ -297,6 +332,7 @@ impl Object {
         }
         let name = self.counter.as_ref().map(|it| &it.name).or(self.limit.as_ref().map(|it| &it.name));
         name.is_some_and(|name| target_of(name).is_some())
+            || self.set.as_ref().is_some_and(|it| limit_kind(&it.name) == "set")
             || self.metainfo.is_some()
             || self.table.is_some()
             || self.rule.is_some()
@@ -319,6 +355,11 @@ struct ListedChain {
 #[derive(Deserialize)]
 struct Limit {
     name: String,
+    /// A set's elements come and go with the traffic.
+    #[serde(rename = "elem")]
+    _elements: Option<IgnoredAny>,
+    #[serde(rename = "count")]
+    _count: Option<IgnoredAny>,
     #[serde(flatten)]
     terms: serde_json::Value,
 }

@@ -2,9 +2,9 @@
 
 use floodwall_model::{Class, ClassLimit, ClassSet};
 use floodwall_rules::{Block, Command, Measure, Origin};
-use itertools::iproduct;
+use itertools::{Itertools, iproduct};
 
-use crate::fingerprints::fingerprinted;
+use crate::fingerprints::{fingerprinted, proof};
 use crate::quiet::assert_goes_on_time;
 use crate::rig::*;
 
@@ -114,16 +114,49 @@ fn an_order_gets_notice_as_much_earlier_as_a_flow_cache_holds_its_traffic() {
     }
 }
 
+/// Edges hide and count so much UDP, and can tell how much of it only an order stops.
+fn counted_apart(count: u64, only_ordered: u64) -> Second {
+    let hidden = Second::quiet().dropped([Some(count), Some(0)]);
+    Second { counted_as: Some(Class::Udp), only_ordered, ..hidden }
+}
+
 #[test]
-#[should_panic(expected = "the second flood has no match")]
-fn known_issue_an_order_leaves_no_gap_for_a_hidden_second_flood_of_one_protocol() {
-    let dropping =
-        |count| Second { counted_as: Some(Class::Udp), ..Second::quiet().dropped([Some(count), Some(0)]) };
+fn an_order_that_is_counted_apart_leaves_no_gap_for_a_hidden_second_flood_of_one_protocol() {
+    for (only_ordered, matches) in [(2 * LIMIT, 2), (LIMIT * 9 / 10, 1)] {
+        let mut rig = fingerprinted();
+        order(&mut rig, &["udp length 1400"], Some(20));
+        rig.pass(21, &counted_apart(4 * LIMIT, only_ordered));
+        assert_eq!(rig.matches(VICTIM).len(), matches);
+    }
+}
+
+#[test]
+fn an_order_that_is_counted_apart_ends_if_another_stops_its_flood() {
+    for (given_after, lasts) in [(0, Some(23)), (18, None)] {
+        let mut rig = fingerprinted();
+        order(&mut rig, &["udp dst-port 443"], Some(20));
+        rig.pass(given_after, &counted_apart(4 * LIMIT, 2 * LIMIT));
+        order(&mut rig, &["udp length 1400"], lasts);
+        rig.pass(25 - given_after, &counted_apart(4 * LIMIT, lasts.map_or(0, |_| 2 * LIMIT)));
+        assert_eq!(
+            rig.matches(VICTIM).into_iter().sorted().collect_vec(),
+            ["udp length 1400", "udp length 90"]
+        );
+    }
+}
+
+/// One counter doubles alike whether the first flood has grown, or a second has come under the order. The first is owed the
+/// order's end, and the second its block from when it is exported.
+#[test]
+fn an_order_that_shares_a_counter_ends_on_time_and_a_second_flood_that_then_shows_is_blocked() {
     let mut rig = fingerprinted();
     order(&mut rig, &["udp length 1400"], Some(20));
-    rig.pass(10, &dropping(2 * LIMIT));
-    rig.pass(11, &dropping(4 * LIMIT));
-    assert_eq!(rig.matches(VICTIM).len(), 2, "the second flood has no match");
+    rig.pass(10, &counted_apart(2 * LIMIT, 0));
+    rig.pass(11, &counted_apart(4 * LIMIT, 0));
+    assert_eq!(rig.matches(VICTIM), ["udp length 90"]);
+    rig.hear(proof(&rig, 2, "udp length 64-1535"));
+    rig.lead();
+    assert_eq!(rig.matches(VICTIM), ["udp length 64-1535"]);
 }
 
 #[test]

@@ -12,7 +12,7 @@ fn fingerprint(generation: u32, texts: &[&str]) -> Fingerprint {
 }
 
 /// A proof of UDP at twice the limit.
-fn proof(rig: &Rig, generation: u32, text: &str) -> Crossing {
+pub(crate) fn proof(rig: &Rig, generation: u32, text: &str) -> Crossing {
     Crossing {
         fingerprint: Some(fingerprint(generation, &[text]).into()),
         ..rig.crossing(VICTIM, Class::Udp)

@@ -89,6 +89,8 @@ pub(crate) struct Second {
     pub(crate) pollers: (floodwall_wire::drops::Headcount, Epoch),
     /// The class that the edges' counters name, if they are not for the whole target.
     pub(crate) counted_as: Option<Class>,
+    /// So many of those are counted apart, while the filter has an order that is ending.
+    pub(crate) only_ordered: u64,
     /// What is seen is spread evenly over this many hosts of one subnet.
     pub(crate) hosts: u64,
     /// What the replicas say that the rule's selectors hit.
@@ -127,6 +129,7 @@ impl Second {
             measured: [false; 2],
             pollers: Default::default(),
             counted_as: None,
+            only_ordered: 0,
             hosts: 1,
             hit: Vec::new(),
             with_unruled: Vec::new(),
@@ -608,9 +611,18 @@ impl Rig {
                 let volume = self.totals.entry((index, filter.rule_id.clone())).or_default();
                 *volume += packets(count);
                 let total = Total { rule: rule_mark(&filter.rule_id), since: 0, volume: *volume };
-                let mut dropped = dropped(filter.target, count, second.backlog, total);
-                dropped.counters[0].scope.classes = second.counted_as.map_or(filter.stopped(), Into::into);
-                Some(dropped)
+                let has_ending = filter.ordered().iter().any(|it| it.ending_from.is_some());
+                let apart = second.only_ordered * u64::from(has_ending);
+                let [mut all, ending] = [(count - apart, false), (apart, true)].map(|(count, is_ending)| {
+                    let mut line = dropped(filter.target, count, second.backlog, total);
+                    let scope = &mut line.counters[0].scope;
+                    (scope.classes, scope.is_ending) =
+                        (second.counted_as.map_or(filter.stopped(), Into::into), is_ending);
+                    scope.cell = scope.cell.or(is_ending.then_some(filter.target));
+                    line
+                });
+                all.counters.extend(ending.counters.into_iter().filter(|_| apart > 0));
+                Some(all)
             });
             let filters = filters.collect();
             let targets = held().map(|filter| filter.target);

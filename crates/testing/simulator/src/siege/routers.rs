@@ -158,7 +158,9 @@ impl Router {
         let around =
             self.filters.iter().map(|filter| filter.target).chain(row).filter(|it| it.contains(&host));
         match script.edges[router] {
-            EdgeKind::Counts => Scope { classes: class.into(), cell: around.max_by_key(IpNet::prefix_len) },
+            EdgeKind::Counts => {
+                Scope { classes: class.into(), cell: around.max_by_key(IpNet::prefix_len), ..Scope::WHOLE }
+            }
             _ => Scope::WHOLE,
         }
     }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use floodwall_model::{Action, Class, ClassSet, LONGEST_PACKET, Match, Protocol, Selector, TcpFlags};
+use floodwall_wire::drops::Scope;
 use ipnet::IpNet;
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
@@ -17,6 +18,12 @@ use xxhash_rust::xxh3::xxh3_64;
 const NEIGHBOUR_DISCOVERY: &str = "ip6 hoplimit 255 icmpv6 type 133-136 return";
 /// A filter with more cells than this is counted as a whole, since every counter is listed each second.
 pub(super) const MOST_CELLS: usize = 256;
+/// The first words of the counters' names.
+const COUNT: &str = "count";
+const ENDING: &str = "ending";
+/// The starts of the sets' names. The first kind lists the later passes, and the second holds a limit's tokens for each.
+const LATER: &str = "later_";
+const TOKENS: &str = "tokens_";
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Chain {
@@ -24,8 +31,8 @@ pub(super) struct Chain {
     /// That of the rules, which each of them has as its comment.
     pub(super) digest: String,
     pub(super) counters: BTreeSet<String>,
-    /// Each rate limit's name, and its bits a second.
-    pub(super) limits: BTreeMap<String, u64>,
+    /// The definitions of the limits and sets that its rate limits use, by name.
+    pub(super) limits: BTreeMap<String, String>,
 }
 
 impl Chain {
@@ -46,38 +53,29 @@ impl Chain {
         Self { rules, ..Self::default() }.sealed()
     }
 
-    /// A filter's chain. It counts apart each match's classes, and each of the `cells` inside its target.
-    pub(super) fn filter(target: IpNet, except: &[IpNet], mut matches: Vec<Match>, cells: &[IpNet]) -> Self {
+    /// A filter's chain. It counts apart each match's classes, the `ending` matches, and each of the `cells` inside its target.
+    pub(super) fn filter(
+        target: IpNet,
+        except: &[IpNet],
+        [staying, ending]: [Vec<Match>; 2],
+        cells: &[IpNet],
+        later_passes: &BTreeSet<u32>,
+    ) -> Self {
         let mut chain = Self::default();
         if !except.is_empty() {
             chain.rules.push(format!("{} daddr {{ {} }} return", family(target), except.iter().join(", ")));
         }
-        // SYNs have a limit of their own, which the rest of TCP must not seem to pass.
-        if let Some(at) = matches.iter().position(|it| it.selector == Selector::whole(Protocol::Tcp)) {
-            let selector = Selector { tcp_flags: Some(TcpFlags::SYN), ..matches[at].selector };
-            matches.insert(at, Match { selector, ..matches[at] });
-        }
-        matches.sort_by_key(|it| it.action.allowed_bps());
-        let hit = |Match { selector, action }| {
-            let is_rest = selector == Selector::whole(Protocol::Tcp);
-            (tests(selector, target), if is_rest { Class::Tcp.into() } else { selector.classes() }, action)
-        };
-        // Every rule and counter is listed each second, so a drop of all six protocols takes one of each.
-        let whole = Protocol::ALL.map(|it| Match { selector: Selector::whole(it), action: Action::Drop });
-        let rest = whole.iter().all(|it| matches.contains(it)).then(|| {
-            matches.retain(|it| it.action == Action::Drop && !whole.contains(it));
-            (vec![String::new()], ClassSet::ALL.without(Class::Syn.into()), Action::Drop)
-        });
-        for (tests, classes, action) in matches.into_iter().map(hit).chain(rest) {
-            let counter = chain.count(target, classes, cells);
+        let marked = |matches, mark| in_turn(matches, target).map(move |it| (it, mark));
+        for ((tests, classes, action), mark) in marked(staying, COUNT).chain(marked(ending, ENDING)) {
+            let counter = chain.count(mark, target, classes, cells);
             for test in tests {
                 match action {
                     Action::Drop => chain.rules.push(format!("{test} {counter} drop")),
                     Action::RateLimit { bps } => {
-                        let name = name(format!("limit_{target}_{bps}"));
-                        chain.rules.push(format!("{test} limit name \"{name}\" {counter} drop"));
-                        chain.rules.push(format!("{test} return"));
-                        chain.limits.insert(name, bps);
+                        for [pass, is_over] in chain.limit(target, bps, later_passes) {
+                            chain.rules.push(format!("{pass}{test} {is_over} {counter} drop"));
+                            chain.rules.push(format!("{pass}{test} return"));
+                        }
                     }
                 }
             }
@@ -85,11 +83,31 @@ impl Chain {
         chain.sealed()
     }
 
+    /// For each kind of pass, the test of whether a packet is on it, and the statement that charges it there.
+    fn limit(&mut self, target: IpNet, bps: u64, later_passes: &BTreeSet<u32>) -> Vec<[String; 2]> {
+        // The kernel multiplies the rate by a second's nanoseconds, which must fit in 64 bits.
+        let rate = format!("rate over {} bytes/second", (bps / 8).clamp(1, u64::MAX / 1_000_000_000));
+        let [shared, tokens] = ["limit_", TOKENS].map(|kind| name(format!("{kind}{target}_{bps}")));
+        let mut passes = Vec::new();
+        if !later_passes.is_empty() {
+            let all = later_passes.iter().join(", ");
+            let later = format!("{LATER}{:016x}", xxh3_64(all.as_bytes()));
+            passes.push([format!("iif @{later} "), format!("update @{tokens} {{ iif limit {rate} }}")]);
+            self.limits.insert(later, format!("type iface_index; flags constant; elements = {{ {all} }}"));
+            self.limits
+                .insert(tokens, "type iface_index; size 1024; flags dynamic, timeout; timeout 1m".into());
+        }
+        passes.push([String::new(), format!("limit name \"{shared}\"")]);
+        self.limits.insert(shared, rate);
+        passes
+    }
+
     /// The statement that counts a packet of these classes in its cell.
-    fn count(&mut self, target: IpNet, classes: ClassSet, cells: &[IpNet]) -> String {
+    fn count(&mut self, mark: &str, target: IpNet, classes: ClassSet, cells: &[IpNet]) -> String {
         let mut counter = |cell: Option<IpNet>| {
             let cell = cell.map_or("any".into(), |cell| cell.to_string());
-            let name = name(format!("count_{target}_{}_{cell}", classes.iter().map(|it| it as u8).join(".")));
+            let name =
+                name(format!("{mark}_{target}_{}_{cell}", classes.iter().map(|it| it as u8).join(".")));
             self.counters.insert(name.clone());
             name
         };
@@ -120,6 +138,27 @@ impl Chain {
     fn sealed(self) -> Self {
         Self { digest: format!("{:016x}", xxh3_64(self.rules.concat().as_bytes())), ..self }
     }
+}
+
+/// Each match's tests, classes and action, the strictest first.
+fn in_turn(mut matches: Vec<Match>, target: IpNet) -> impl Iterator<Item = (Vec<String>, ClassSet, Action)> {
+    // SYNs have a limit of their own, which the rest of TCP must not seem to pass.
+    if let Some(at) = matches.iter().position(|it| it.selector == Selector::whole(Protocol::Tcp)) {
+        let selector = Selector { tcp_flags: Some(TcpFlags::SYN), ..matches[at].selector };
+        matches.insert(at, Match { selector, ..matches[at] });
+    }
+    matches.sort_by_key(|it| it.action.allowed_bps());
+    let hit = move |Match { selector, action }| {
+        let is_rest = selector == Selector::whole(Protocol::Tcp);
+        (tests(selector, target), if is_rest { Class::Tcp.into() } else { selector.classes() }, action)
+    };
+    // Every rule and counter is listed each second, so a drop of all six protocols takes one of each.
+    let whole = Protocol::ALL.map(|it| Match { selector: Selector::whole(it), action: Action::Drop });
+    let rest = whole.iter().all(|it| matches.contains(it)).then(|| {
+        matches.retain(|it| it.action == Action::Drop && !whole.contains(it));
+        (vec![String::new()], ClassSet::ALL.without(Class::Syn.into()), Action::Drop)
+    });
+    matches.into_iter().map(hit).chain(rest)
 }
 
 /// The tests of which a packet meets one if the selector hits it. A set in each would cost the kernel seconds in a
@@ -172,6 +211,11 @@ fn tests(selector: Selector, target: IpNet) -> Vec<String> {
     starts.iter().map(|start| start.iter().chain(rest.iter().flatten()).join(" ")).collect()
 }
 
+/// The kind of object that one of a chain's `limits` is.
+pub(super) fn limit_kind(name: &str) -> &'static str {
+    if name.starts_with(LATER) || name.starts_with(TOKENS) { "set" } else { "limit" }
+}
+
 fn number(address: IpAddr) -> u128 {
     match address {
         IpAddr::V4(address) => address.to_bits().into(),
@@ -201,9 +245,14 @@ pub(super) fn target_of(name: &str) -> Option<IpNet> {
     net(name.split('_').nth(1)?)
 }
 
-/// The target, classes and cell that a counter is for.
-pub(super) fn scope_of(counter: &str) -> Option<(IpNet, ClassSet, Option<IpNet>)> {
-    let ("count", target, classes, cell) = counter.split('_').collect_tuple()? else { return None };
+/// The target and the packets that a counter is for.
+pub(super) fn scope_of(counter: &str) -> Option<(IpNet, Scope)> {
+    let (mark @ (COUNT | ENDING), target, classes, cell) = counter.split('_').collect_tuple()? else {
+        return None;
+    };
     let classes = classes.split('.').map(|place| Class::ALL.get(place.parse::<usize>().ok()?).copied());
-    Some((net(target)?, classes.collect::<Option<_>>()?, net(cell)))
+    Some((
+        net(target)?,
+        Scope { classes: classes.collect::<Option<_>>()?, cell: net(cell), is_ending: mark == ENDING },
+    ))
 }
