@@ -15,6 +15,8 @@ use crate::edge::Counting;
 
 /// For how many seconds both sides keep a second. A window waits up to 150 s for flow records, and is then read.
 pub const KEPT_SECONDS: Epoch = 170;
+/// A filter's counters are taken for this many seconds after it has gone, since they are read or posted late.
+pub const LINGER_SECONDS: Epoch = 2;
 
 /// One edge's second. Both lists are sorted by target, and a filter in neither dropped nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,8 +5,8 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
-use floodwall_model::{ClassSet, Epoch, Missing, Volume};
-use floodwall_wire::drops::{Dropped, Total};
+use floodwall_model::{ClassSet, Epoch, Missing, Mitigation, Volume};
+use floodwall_wire::drops::{Dropped, LINGER_SECONDS, Total};
 use floodwall_wire::reading::{Carriers, Export};
 use ipnet::IpNet;
 use smallvec::SmallVec;
@@ -174,6 +174,14 @@ impl Book {
         (begun(oldest)..=begun(newest.max(oldest))).map(before)
     }
 
+    /// A blackhole's last drops are posted after it has gone.
+    fn was_blackholed(&self, epoch: Epoch, edges: &Edges) -> bool {
+        let is_blackhole = |period: Period| period.effect.step == Mitigation::Blackhole;
+        let mut lately = (epoch - LINGER_SECONDS..=epoch).flat_map(|it| self.periods_in(edges.roll(it)));
+        is_blackhole(self.period())
+            || (self.periods.iter().copied().any(is_blackhole) && lately.any(is_blackhole))
+    }
+
     pub(crate) fn second(&self, epoch: Epoch, edges: &Edges) -> Second {
         let (entry, roll) = (self.entries.get(epoch), edges.roll(epoch));
         let mut periods = self.periods_in(roll);
@@ -204,6 +212,7 @@ impl Book {
             is_reported: roll.silent.is_clear() || !may_have_dropped,
             lacks_counters: roll.lacks_counters,
             is_present: roll.versions.is_some_and(|((oldest, _), _)| oldest >= self.changed_in),
+            was_blackholed: self.was_blackholed(epoch, edges),
             gauge: roll
                 .gauge(&first)
                 .filter(|_| is_steady && is_everywhere && first.effect == self.period().effect),

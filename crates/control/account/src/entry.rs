@@ -83,8 +83,8 @@ pub(crate) struct Entry {
     pub(crate) inner_load: f32,
     /// An edge that lacked its filter.
     pub(crate) lacked_at: Option<u32>,
-    /// Its counters may hold trusted sources' packets, which the export leaves out.
-    pub(crate) may_count_trusted: bool,
+    /// Some source was trusted when its drops were reported.
+    pub(crate) has_trusted: bool,
     /// An edge that could not count.
     pub(crate) uncounted: Option<u32>,
     /// The least that its customer's total was, if its rule is for that.

@@ -125,9 +125,7 @@ impl Account {
         let heirs = self.heirs(dropped.target, drops);
         let has_trusted = self.has_trusted[usize::from(dropped.target.addr().is_ipv6())];
         let book = self.revise(dropped.target, epoch);
-        if has_trusted && book.period().effect.step == Mitigation::Blackhole {
-            book.entries.open(epoch).may_count_trusted = true;
-        }
+        book.entries.open(epoch).has_trusted |= has_trusted;
         // What a scrubbing centre drops may never reach a router that exports.
         let is_exported = matches!(drops.counting, Counting::Exported | Counting::OnlyExported)
             && book.period().effect.step != Mitigation::Divert

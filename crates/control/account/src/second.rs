@@ -50,6 +50,8 @@ pub struct Second {
     pub(crate) gauge: Option<Gauge>,
     /// The edges that have reported it had the rule as it is now.
     pub(crate) is_present: bool,
+    /// Its counters may hold what a blackhole dropped.
+    pub(crate) was_blackholed: bool,
 }
 
 /// A second's traffic as a multiple of a limit.
@@ -367,7 +369,7 @@ impl Second {
 
     /// Whether its drops may include trusted sources' packets, as a blackhole's do.
     pub fn may_count_trusted(&self) -> bool {
-        self.entry.may_count_trusted
+        self.entry.has_trusted && self.was_blackholed
     }
 
     /// The part of a counter of which only the export can say how much counts towards a limit.

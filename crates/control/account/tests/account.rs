@@ -39,7 +39,7 @@ fn account_with(edges: usize, effect: impl Fn(Protocol) -> Effect) -> Account {
         customers: Vec::new().into(),
         shards: 1,
         members,
-        policy: Policy::default(),
+        policy: Policy { trusted: vec![net("192.0.2.0/24")].into(), ..Policy::default() },
     };
     let mut account = Account::default();
     account.handle_time(NOW, &plan);
@@ -364,4 +364,38 @@ fn a_wider_rules_exported_drops_hold_no_host_while_their_collector_is_away_unles
         play(&mut account, (SUBNET, Protocol::Tcp), Counting::Device, &seconds);
         assert_eq!(verdict(&account, (HOST, 14), ClassSet::ALL, 100), expected, "{meanwhile:?}");
     }
+}
+
+/// The least that the host was sent in a second in which an edge counted 600 packets, and the export showed none that count.
+fn offered_under_a_blackhole(counting: Counting, ended_before: Option<Epoch>) -> Volume {
+    let mut account = account_with(1, |_| Effect::coarse(ClassSet::ALL, Action::Drop, Mitigation::Blackhole));
+    ended_before.inspect(|_| account.handle_end(net(HOST), HOST, 2));
+    for epoch in 0..=9 {
+        let versions = [epoch, epoch + 1].map(|it| 1 + u64::from(ended_before.is_some_and(|end| end <= it)));
+        let lines = Vec::from_iter((epoch == 9).then(|| line(HOST, Scope::WHOLE, 600, 600)));
+        account.handle_drops(
+            &edge(0),
+            &Drops { counting, versions, can_blackhole: true, ..drops(epoch, lines) },
+        );
+    }
+    let readings = vec![Reading { target: net(HOST), ..Reading::default() }];
+    account.handle_readings(0, Readings { epoch: 9, readings, ..Readings::default() });
+    account.second(net(HOST), 9).offered(ClassSet::ALL).least
+}
+
+#[test]
+fn trusted_packets_that_a_blackhole_drops_and_exports_are_no_flood_even_if_they_are_posted_after_its_end() {
+    for ended_before in [None, Some(12), Some(10), Some(8)] {
+        assert_eq!(
+            offered_under_a_blackhole(Counting::Exported, ended_before),
+            Volume::ZERO,
+            "{ended_before:?}"
+        );
+    }
+}
+
+/// A trusted source's packets and a flood's then make the same reports, and the flood is owed its record and its hold.
+#[test]
+fn what_a_blackhole_drops_and_does_not_export_counts_whoever_may_have_sent_it() {
+    assert_eq!(offered_under_a_blackhole(Counting::Routers, None), packets(600));
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use floodwall_model::{ClassSet, Epoch, Filter, Instant, Mitigation, Time, Volume};
-use floodwall_wire::drops::{Counter, Dropped, Drops, KEPT_SECONDS, Scope, Total, rule_mark};
+use floodwall_wire::drops::{Counter, Dropped, Drops, KEPT_SECONDS, LINGER_SECONDS, Scope, Total, rule_mark};
 use ipnet::IpNet;
 use rangemap::RangeSet;
 
@@ -15,8 +15,6 @@ use crate::pollers::Source;
 const KEPT_BYTES: usize = 4 << 20;
 /// One request gets about this much of them, so that edges which return together do not swamp a controller.
 const RESENT_BYTES: usize = 256 << 10;
-/// A filter's counters are taken for this many seconds after it has gone, since they are read or posted late.
-const LINGER_SECONDS: Epoch = 2;
 
 /// One filter's counters.
 #[derive(Debug)]
