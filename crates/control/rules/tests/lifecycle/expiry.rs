@@ -132,12 +132,13 @@ fn an_order_that_is_counted_apart_leaves_no_gap_for_a_hidden_second_flood_of_one
 
 #[test]
 fn an_order_that_is_counted_apart_ends_if_another_stops_its_flood() {
-    for (given_after, lasts) in [(0, Some(23)), (18, None)] {
+    for (given_after, lasts) in [(0, Some(22)), (18, None)] {
         let mut rig = fingerprinted();
         order(&mut rig, &["udp dst-port 443"], Some(20));
         rig.pass(given_after, &counted_apart(4 * LIMIT, 2 * LIMIT));
         order(&mut rig, &["udp length 1400"], lasts);
-        rig.pass(25 - given_after, &counted_apart(4 * LIMIT, lasts.map_or(0, |_| 2 * LIMIT)));
+        rig.pass(18 - given_after, &counted_apart(4 * LIMIT, 0));
+        rig.pass(7, &counted_apart(4 * LIMIT, lasts.map_or(0, |_| 2 * LIMIT)));
         assert_eq!(
             rig.matches(VICTIM).into_iter().sorted().collect_vec(),
             ["udp length 1400", "udp length 90"]

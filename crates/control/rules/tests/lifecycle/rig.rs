@@ -614,7 +614,7 @@ impl Rig {
                 let has_ending = filter.ordered().iter().any(|it| it.ending_from.is_some());
                 let apart = second.only_ordered * u64::from(has_ending);
                 let [mut all, ending] = [(count - apart, false), (apart, true)].map(|(count, is_ending)| {
-                    let mut line = dropped(filter.target, count, second.backlog, total);
+                    let mut line = dropped(filter.target, count, second.backlog.min(count), total);
                     let scope = &mut line.counters[0].scope;
                     (scope.classes, scope.is_ending) =
                         (second.counted_as.map_or(filter.stopped(), Into::into), is_ending);
