@@ -179,7 +179,7 @@ impl State {
             self.access.record(Deed::new(&by, "revoke-token", token), at);
         }
         self.begin_plans(at);
-        self.ledger.begin_lineage(lineage, at);
+        self.ledger.begin_lineage(lineage, at, self.registry.newest().map(|plan| &**plan));
         self.restored_at = Some(at);
         // A backup's drains may have been ended since, and would quiet alerts.
         if is_backup {

@@ -16,6 +16,7 @@ use ipnet::IpNet;
 
 use crate::covered::Unnoted;
 use crate::edges::Edges;
+use crate::expiry::Respite;
 use crate::flood::{self, Flood, holds_only};
 use crate::installations::Installations;
 use crate::late_ends::LateEnds;
@@ -75,6 +76,7 @@ pub struct Decider {
     time: TimeSteps,
     pub(crate) installations: Installations,
     pub(crate) late_ends: LateEnds,
+    pub(crate) respite: Respite,
     /// The alerts whose floods rules have come to block.
     pub(crate) answered: BTreeSet<IpNet>,
     followed_version: u64,

@@ -9,9 +9,12 @@
 //! unless the edges have counted the ending orders apart, as nftables does.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use floodwall_account::{Account, KEPT_SECONDS};
-use floodwall_model::{ClassLimit, ClassSet, Epoch, Fingerprint, Limit, Matching, Selector, Time, Volume};
+use floodwall_model::{
+    ClassLimit, ClassSet, Epoch, Fingerprint, Instant, Limit, Matching, Selector, Time, Volume,
+};
 use ipnet::IpNet;
 use itertools::Itertools;
 
@@ -24,13 +27,44 @@ const AHEAD_MS: i64 = 1000;
 /// It gets notice this long before, and as much longer as its target's export lags. A block may take three seconds.
 const NOTICE_MS: i64 = 3000 + AHEAD_MS;
 
+/// A leader that has proposed nothing for this long was not able to.
+const OUTAGE: Duration = Duration::from_secs(2);
+
+/// No notice can be given while nothing can be committed. If one is owed after such a time, no order ends until it has run.
+#[derive(Debug, Default)]
+pub(crate) struct Respite {
+    polled_at: Option<Instant>,
+    /// Nothing puts it off, so orders end however slow the commits are.
+    until: Option<Instant>,
+}
+
+impl Respite {
+    /// The milliseconds that are left of it, at a moment at which commands can be proposed.
+    fn poll(&mut self, now: Instant, owes_notice: bool) -> i64 {
+        if self.polled_at.replace(now).is_none_or(|at| now - at > OUTAGE) && owes_notice {
+            self.until.get_or_insert(now + Duration::from_millis(NOTICE_MS as u64));
+        }
+        self.until.take_if(|until| *until <= now);
+        self.until.map_or(0, |until| (until - now).as_millis() as i64)
+    }
+}
+
 fn may_be_blocked(target: IpNet, Context { ledger, plan, now, .. }: Context<'_>) -> bool {
     obstacle(plan, target).or(ledger.operators_obstacle(target, now)).is_none()
 }
 
 impl Decider {
+    pub(crate) fn expiries(&mut self, context: Context<'_>) -> impl Iterator<Item = Command> {
+        let notices = self.notices(context);
+        let respite_ms = self.respite.poll(context.instant, notices.is_some());
+        let inherit = (respite_ms <= AHEAD_MS).then(|| self.inheritances(context)).flatten();
+        let expire =
+            (respite_ms == 0 && context.ledger.is_expiry_due(context.now)).then_some(Command::Expire);
+        [notices, inherit, expire].into_iter().flatten()
+    }
+
     /// Where nothing could follow an order, notice would only raise an alert for a flood that is still stopped.
-    pub(crate) fn notices(&self, context: Context<'_>) -> Option<Command> {
+    fn notices(&self, context: Context<'_>) -> Option<Command> {
         let ahead = |lag: Epoch| context.now.plus_ms(NOTICE_MS + 1000 * lag);
         let each = context.ledger.expiring_by(ahead(KEPT_SECONDS)).filter_map(|rule| {
             let by = ahead(self.watch_of(rule).map_or(0, |it| it.standing.export_lag));
@@ -40,7 +74,7 @@ impl Decider {
         Some(each.unique().collect_vec()).filter(|list| !list.is_empty()).map(Command::Notice)
     }
 
-    pub(crate) fn inheritances(&self, context: Context<'_>) -> Option<Command> {
+    fn inheritances(&self, context: Context<'_>) -> Option<Command> {
         let Context { ledger, plan, now, .. } = context;
         let by = now.plus_ms(AHEAD_MS);
         let each = ledger.expiring_by(by).unique_by(|rule| rule.target()).filter_map(|rule| {

@@ -126,12 +126,14 @@ impl Ledger {
         Ok(None)
     }
 
-    /// After a restore, has no new rule or alert take the id of one in the history that was abandoned.
-    pub fn begin_lineage(&mut self, lineage: Lineage, at: Time) {
+    /// After a restore, has no new rule or alert take the id of one in the history that was abandoned. Orders that
+    /// have run out since the backup go before any edge can get them back.
+    pub fn begin_lineage(&mut self, lineage: Lineage, at: Time, plan: Option<&Plan>) {
         self.lineage = lineage;
         self.alerts_raised = self.alerts_raised.max(at.0.saturating_mul(1000).max(0) as u64);
         self.tail.seal_key = None;
         self.restore_hooks(at);
+        plan.into_iter().for_each(|plan| self.expire_orders(at, plan));
     }
 
     /// Brings the rules and alerts into line with a newly committed plan.

@@ -25,13 +25,11 @@ impl Decider {
                 Self::abilities,
                 Self::enlargements,
                 Self::answered_alerts,
-                Self::notices,
-                Self::inheritances,
             ];
             commands.extend(records.into_iter().filter_map(|record| record(self, context)));
             commands.extend(self.unnoted.command(context));
             commands.extend(context.ledger.attacks().is_due(context.now).then_some(Command::HandOver));
-            commands.extend(context.ledger.is_expiry_due(context.now).then_some(Command::Expire));
+            commands.extend(self.expiries(context));
             commands.extend(self.sightings.poll_commands(&self.heard, context));
         }
         if recounted || !self.calling.is_empty() {

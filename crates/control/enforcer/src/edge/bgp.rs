@@ -172,12 +172,14 @@ impl Speaker {
         let in_step =
             || steps.iter().copied().flat_map(at).filter(|(job, ..)| !matches!(job, Job::Filter(_)));
         let mut in_filter = pieces.iter().flat_map(|piece| at((FLOWSPEC, *piece)));
-        let (.., first) = match steps.is_empty() {
-            true => in_filter.find(|(job, ..)| *job == Job::Spare || !stopped(job).is_empty())?,
-            false => in_step().next()?,
-        };
-        let why = first.why.clone();
-        if !steps.is_empty() && in_step().all(|(job, _, gap)| *job == Job::Spare || gap.reaches_some) {
+        // A blackhole drops all that a filter would, and a diversion drops nothing.
+        let needs_filter = steps.is_empty() || filter.step() == Mitigation::Divert;
+        let unfiltered =
+            in_filter.find(|(job, ..)| needs_filter && (*job == Job::Spare || !stopped(job).is_empty()));
+        let why = in_step().next().or(unfiltered)?.2.why.clone();
+        let has_step =
+            !steps.is_empty() && in_step().all(|(job, _, gap)| *job == Job::Spare || gap.reaches_some);
+        if has_step && unfiltered.is_none() {
             return Some(Lack { why, carried: Some(filter.clone()) });
         }
         // A filter whose diversion or blackhole does not get through may still be filtering, by some of its routes.
@@ -191,6 +193,9 @@ impl Speaker {
         };
         let left: Vec<_> =
             filter.matches().filter(|it| pieces.iter().any(|piece| is_left(it, piece))).collect();
+        if has_step {
+            return Some(Lack { why, carried: Some(with_only(filter, &left).into()) });
+        }
         let open = pieces.iter().filter(|piece| !left.iter().any(|it| is_left(it, piece)));
         let (except, mitigation) = (outermost(open.chain(&filter.except).copied()), Mitigation::Filter);
         let carried = Filter { except, mitigation, ..with_only(filter, &left) };

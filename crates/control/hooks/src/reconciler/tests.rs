@@ -493,7 +493,7 @@ fn after_a_restore_each_kind_of_hook_is_told_what_is_in_force() {
         rig.calls(20, true);
         rig.commit_progress();
         rig.fail_over();
-        rig.ledger.begin_lineage(Lineage(7), rig.now);
+        rig.ledger.begin_lineage(Lineage(7), rig.now, None);
         rig.expect(&[(verb, HOST)]);
         assert_eq!(rig.reconciler.poll_lost(), 0);
     }

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{Abilities, Action, Filter, Mitigation, Plan, Time};
+use floodwall_model::{Abilities, Action, Filter, Mitigation, Plan, Time, Volume};
+use ipnet::IpNet;
 
 use crate::policy::{self, Permit};
-use crate::{Change, Ledger, Order, Origin, Rule, StepTo, escalation};
+use crate::{Change, Ledger, Order, Origin, Rule, StepTo, escalation, order};
 
 impl Ledger {
     pub(super) fn set_abilities(&mut self, abilities: Abilities, at: Time) {
@@ -27,12 +28,46 @@ impl Ledger {
             let Some(rule) = self.rule(*target).map(|rule| &**rule).filter(is_meant) else { continue };
             let Ok(permit) = policy::permit(plan, *target) else { continue };
             let filter = self.filter_at(*step, &permit, &rule.filter, &rule.origin, &rule.orders);
-            if filter != rule.filter {
+            let (is_changed, earned) = (filter != rule.filter, self.earned_step(rule));
+            // A step up with no size is not the flood's.
+            let is_earned = *size != Volume::ZERO || step.strength() < earned.strength();
+            self.note_earned(*target, if is_earned { *step } else { earned });
+            if is_changed {
                 self.change(*target, at, Change::Stepped { to: filter.step(), size: *size }, |rule| {
                     (rule.filter, rule.peak) = (filter, rule.peak.zip(*size, u64::max));
                 });
             }
         }
+    }
+
+    /// The step that a rule would have if none were ordered.
+    pub(crate) fn earned_step(&self, rule: &Rule) -> Mitigation {
+        match order::step(&rule.orders) {
+            ordered if ordered != Mitigation::Filter && ordered == rule.filter.step() => {
+                self.notes(rule.target()).earned
+            }
+            _ => rule.filter.step(),
+        }
+    }
+
+    pub(super) fn note_earned(&mut self, target: IpNet, step: Mitigation) {
+        if self.rule(target).is_some_and(|rule| order::step(&rule.orders) != Mitigation::Filter) {
+            self.notes_mut(target).earned = step;
+        }
+    }
+
+    /// A rule as it would be without its ordered steps, if it has any.
+    pub(crate) fn under_ordered_steps(&self, rule: &Rule, plan: &Plan) -> Option<Rule> {
+        let permit = (order::step(&rule.orders) != Mitigation::Filter)
+            .then(|| policy::permit(plan, rule.target()))?
+            .ok()?;
+        let orders =
+            Vec::from_iter(rule.orders.iter().filter(|it| it.measure.step() == Mitigation::Filter).cloned());
+        let earned = self.earned_step(rule);
+        let mut filter = self.filter_at(earned, &permit, &rule.filter, &rule.origin, &orders);
+        // One that it may no longer have must be stepped down from, or a later flood would find it.
+        filter.mitigation = std::cmp::max_by_key(filter.mitigation, earned, |it| it.strength());
+        Some(Rule { filter, orders, ..rule.clone() })
     }
 
     /// A rule's filter under `permit` and these orders, at the allowed step that is nearest to `step`.

@@ -23,6 +23,9 @@ pub(crate) struct Notes {
     pub(crate) replaced: Option<(Time, Volume)>,
     /// An operator has taken it over as a cover, which it is again when the orders run out.
     pub(crate) was_cover: bool,
+    /// The step that its flood has brought it to, for while an ordered one hides that.
+    #[serde(default)]
+    pub(super) earned: Mitigation,
     /// Ledgers are often copied, and share this.
     covered: Option<Covered>,
 }
@@ -63,7 +66,8 @@ pub(super) struct Tail {
 
 impl Ledger {
     pub(crate) fn notes(&self, target: IpNet) -> &Notes {
-        static NONE: Notes = Notes { replaced: None, was_cover: false, covered: None };
+        static NONE: Notes =
+            Notes { replaced: None, was_cover: false, earned: Mitigation::Filter, covered: None };
         self.tail.notes.get(&target).unwrap_or(&NONE)
     }
 

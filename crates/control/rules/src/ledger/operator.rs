@@ -104,18 +104,18 @@ impl Ledger {
         if rule.origin == Origin::Cover {
             self.notes_mut(target).was_cover = true;
         }
-        let revision = self.version + 1;
+        let (revision, earned) = (self.version + 1, self.earned_step(&rule));
         let changed = self.change(target, at, Change::TakenOver { by: block.by.clone() }, |rule| {
             (rule.filter, rule.origin, rule.hold_seconds) = (filter, origin, None);
             (rule.orders, rule.revision) = (orders, revision);
         });
+        self.note_earned(target, earned);
         Ok(changed.expect("it is in force"))
     }
 
     /// A rule's filter under other orders. It keeps the step that its flood has brought it to, and none that was ordered.
     fn reordered(&self, rule: &Rule, permit: &Permit<'_>, origin: &Origin, orders: &[Order]) -> Filter {
-        let step = Some(rule.filter.step()).filter(|step| *step != order::step(&rule.orders));
-        self.filter_at(step.unwrap_or_default(), permit, &rule.filter, origin, orders)
+        self.filter_at(self.earned_step(rule), permit, &rule.filter, origin, orders)
     }
 
     /// Whether some order may have run out.

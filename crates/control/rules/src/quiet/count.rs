@@ -234,7 +234,12 @@ impl Count {
         let held = quiet.is_empty().then(|| self.held(account, target, long_hold));
         let is_overdue = |since: Epoch| now - since > Epoch::from(hold) + LIFTED_BLIND_SECONDS;
         if context.instant - self.step.0 >= SIZE_EVERY || self.step.1 != rule.version {
-            self.step = (context.instant, rule.version, escalation::due_step(account, rule, terms, context));
+            let unordered = context.ledger.under_ordered_steps(rule, context.plan);
+            let due = unordered
+                .iter()
+                .chain([rule])
+                .find_map(|it| escalation::due_step(account, it, terms, context));
+            self.step = (context.instant, rule.version, due);
         }
         let missed = self.suspicion.and_then(|it| it.proved(account, rule, terms, context));
         self.suspicion = missed.and(self.suspicion);

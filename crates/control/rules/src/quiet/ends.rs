@@ -155,7 +155,9 @@ impl Lists {
         let (target, id, version) = named(rule);
         if let Some((step, size)) = standing.step {
             let next = StepTo { target, id: id.clone(), version, step, size };
-            if step.strength() < rule.filter.step().strength() {
+            // A step for any cause but size is judged against the one in force.
+            let from = if size == Volume::ZERO { rule.filter.step() } else { ledger.earned_step(rule) };
+            if step.strength() < from.strength() {
                 self.down.push(next);
             } else if !ledger.is_paused() {
                 self.up.push(next);

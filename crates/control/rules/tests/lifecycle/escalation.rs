@@ -66,6 +66,28 @@ fn neither_a_spike_nor_innocent_or_missing_traffic_steps_up_but_the_edges_drops_
     assert_eq!(step_after(&mut rig, 5, &Second::quiet().dropped([Some(60 * LIMIT); 2])), Blackhole);
 }
 
+fn order_step(rig: &mut Rig, step: Mitigation, seconds: u32) {
+    let (block, measures) = (
+        Block::new(net(VICTIM), ClassSet::NONE, None, "bob"),
+        vec![Measure::Step { step, is_forced: false }],
+    );
+    rig.apply(Command::Block(Block { measures, lasts_seconds: Some(seconds), ..block })).unwrap();
+}
+
+/// In the pause, no step up can make up for one that was lost.
+#[test]
+fn an_ordered_step_that_runs_out_leaves_just_the_step_that_its_flood_has_earned() {
+    let sizes = [(2, Filter), (20, Divert), (200, Blackhole)];
+    for (ordered, (before, _), (under, earned)) in itertools::iproduct!([Divert, Blackhole], sizes, sizes) {
+        let mut rig = flooded();
+        rig.pass(7, &seen(before));
+        order_step(&mut rig, ordered, 45);
+        rig.pass(42, &seen(under));
+        rig.apply(Command::Pause(true)).unwrap();
+        assert_eq!(step_after(&mut rig, 4, &seen(under)), earned, "{ordered:?}, from {before}x to {under}x");
+    }
+}
+
 #[test]
 fn a_flood_that_may_be_hidden_does_not_step_down() {
     for (hidden, why) in [

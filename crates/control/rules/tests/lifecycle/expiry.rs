@@ -221,4 +221,45 @@ fn a_subnets_order_ends_on_time_though_its_counter_is_over_the_limit() {
     rig.apply(Command::Block(Block { lasts_seconds: Some(20), ..block })).unwrap();
     rig.pass(22, &Second::quiet().dropped([Some(1000 * LIMIT), Some(0)]));
     assert!(rig.targets().is_empty());
+    rig.flood(VICTIM, Class::Udp);
+    assert_eq!(rig.targets(), [VICTIM]);
+}
+
+#[test]
+fn an_order_that_ran_out_while_nothing_could_be_committed_gets_its_notice_and_then_ends() {
+    for (restarts, is_flooded) in iproduct!([false, true], [false, true]) {
+        let mut rig = ordered_for_twenty_seconds(&["udp"]);
+        rig.pass(13, &Second::quiet());
+        restarts.then(|| rig.restart());
+        rig.stall(10_000);
+        rig.pass(2, &Second::quiet());
+        assert_eq!(rig.targets(), [VICTIM], "it ended with no notice");
+        is_flooded.then(|| rig.hear(proof(&rig, 1, "udp length 90")));
+        rig.pass(3, &Second::quiet());
+        let left = rig.ledger.filters().map(|it| texts(&it)).next();
+        assert_eq!(left, is_flooded.then(|| vec!["udp length 90".to_owned()]));
+    }
+}
+
+#[test]
+fn an_order_ends_though_every_commit_is_slow() {
+    let mut rig = ordered_for_twenty_seconds(&["udp"]);
+    for _ in 0..10 {
+        rig.stall(3000);
+        rig.lead();
+    }
+    assert!(rig.targets().is_empty());
+}
+
+#[test]
+fn a_restore_brings_back_no_order_that_has_run_out_since_its_backup() {
+    for (seconds, rules) in [(19, 1), (21, 0)] {
+        let mut rig = ordered_for_twenty_seconds(&["udp"]);
+        rig.ledger.begin_lineage(
+            floodwall_model::Lineage(7),
+            rig.now.plus_ms(1000 * seconds),
+            Some(rig.plans.newest()),
+        );
+        assert_eq!(rig.targets().len(), rules);
+    }
 }

@@ -174,7 +174,7 @@ pub(crate) struct Rig {
     /// What no rule matches of the first customer's traffic, if its total is read.
     pub(crate) left_of_total: Option<u64>,
     pub(crate) plan: Plan,
-    plans: Plans,
+    pub(crate) plans: Plans,
     pub(crate) now: Time,
     instant: Instant,
     /// The seconds whose readings are on their way.
