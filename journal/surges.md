@@ -43,7 +43,7 @@ A fifth of the carrier with `--hold-collectors 0.5` also ran before and after, s
 In the run with the change and 0.6, windows 19 to 23 were complete with 185,300 records, where at least 211,168 had been sent. That is about three routers of 24. From window 24 on, three routers were said to be "handed over between two collectors", though there is only one.
 The routers were on time around those windows, and fell behind from second 27. The run without the change at 0.4 had the false handovers too, but no low count. The cause has not been traced, and no quicker test shows it.
 
-86bf8f8f, which also has new code for copies, had 9, 13 and 13 such windows in three runs at 0.4, 0.5 and 0.6, and fewer false handovers. 53d73813 had a low count in one of its three. So the fault is old, and seems to have become more frequent. The checker's routers may repeat long runs of each other's records, which would look like late copies.
+86bf8f8f, which also has new code for copies, had 9, 13 and 13 such windows in three runs at 0.4, 0.5 and 0.6, and fewer false handovers. 53d73813 had a low count in one of its three. So the fault is old, and seems to have become more frequent. The checker's routers may repeat long runs of each other's records, which would look like late copies. [That was the cause](bugs/routers-in-turn-taken-for-copies.md).
 
 ## A whole machine that is short
 

@@ -11,7 +11,7 @@ Of the first 24 seeded pairs in `crates/collect/collector/tests/streams/unequal.
 | --- | --- |
 | Count the exact union. | Not built. Parcels are sums, so replicas would need every record's hash beside its counts. |
 | Compare the two copies' totals for each window. | Not built. Collectors put records on different sides of a second's edge, so only a large difference would show. |
-| Look for each left-out parcel's prints in the counted copy. | Chosen. It is exact up to 32 records a parcel, and a sample beyond that. Copies in two formats are told to print their records without times. |
+| Look for each left-out parcel's prints in the counted copy. | Chosen. It is exact up to 320 records a second, and a sample beyond that. Copies in two formats are told to print their records without times. |
 | Add spare signs to the others. | Not built. Every target at half of its limit would be watched. |
 | Add spare signs up by themselves. | Chosen. A replica now counts the signs of both copies. That cost was not measured. |
 
@@ -39,6 +39,5 @@ It costs about 60 more clues a second for each busy stream, and up to 28 MiB in 
 
 ## What remains
 
-- Exports that share under an eighth of their records add up, and so do those of one address that have flow times and share under about two fifths.
+- Exports that share under an eighth of their records add up. The score needs some cost for each record, or chance would lift it in the end.
 - Copies from two addresses that share no series, and repeat their own records as often as each other's, have what two routers in one reflection flood have. They may add up, though one such pair with 300 senders was not blocked.
-- Of seeds 4000 to 4149, seed 4135 is blocked falsely at 951 ms, just after both copies' first turns. It was before single records linked copies too, and it has not been traced. The same seeds with moves and restarts were all right.

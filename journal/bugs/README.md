@@ -98,6 +98,14 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 [Dual export](../dual-export.md) and [declared routers](../declared-routers.md) have the design.
 
+- [A drain or a retirement trusted a copy with no IPv6](drain-trusts-a-copy-without-ipv6.md)
+- [A collector could be retired where its drain was refused](retirement-trusted-what-a-drain-did-not.md)
+- [Routers that see the same senders in turn were taken for copies](routers-in-turn-taken-for-copies.md)
+- [The first turns of two copies were added up](first-turns-of-two-copies.md)
+- [A datagram lost between an agent's first turns got a host blocked](loss-between-the-first-turns.md)
+- [The lesser of two copies completed a window](lesser-copy-completed-a-window.md)
+- [Exports of one address that shared a third of their records added up](copies-that-shared-a-third.md)
+- [A wiped collector forgot a silent router when every replica restarted](wiped-collector-forgot-a-silent-router.md)
 - [Two halves of a flood were taken for copies](balanced-flood-taken-for-copies.md)
 - [A rule's routers and sources were doubled when both copies went to one collector](copies-doubled-a-rules-sources.md)
 - [Copies from another address, format or domain counted twice](copies-from-another-address.md)
@@ -496,7 +504,6 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Retiring a collector left its router unheard](retirement-left-a-router-unheard.md)
 - [A machine that reboots beside a drained one does not rejoin (open)](reboot-beside-a-missing-machine.md)
 - [A controller's pledge stopped commits when its holder died](pledge-stopped-commits.md)
-- [A drain or a retirement trusts a copy with no IPv6 (open)](drain-trusts-a-copy-without-ipv6.md)
 - [A window is refused after an orderly restart of every node](window-refused-after-an-orderly-restart.md)
 
 ## Damaged and full disks

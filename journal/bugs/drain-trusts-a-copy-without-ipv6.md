@@ -1,11 +1,13 @@
-# A drain or a retirement trusts a copy with no IPv6 (open)
+# A drain or a retirement trusted a copy with no IPv6
 
 **Found by** an independent, model-run test of recent fixes.
 
-**How it showed.** Two collectors each got 900 IPv4 records a second from one router, and only the first got its 50 for IPv6. The first's drain was accepted, and after it stopped an IPv6 flood was not blocked in 12 s. Its retirement was accepted too, even with 300 IPv6 records a second (3 of 5 runs), and windows were then complete without them.
+**How it showed.** Two collectors each got 900 IPv4 records a second from one router, and only the first got its 50 for IPv6. The first's drain was accepted, and after it stopped an IPv6 flood was not blocked in 12 s.
 
-**Likely causes.** `thin_exports` lets a copy lack a tenth of the records, and more for chance, and the replicas' `has_all_of` did not see the lack. A retirement's `left_unheard` does not compare rates at all, and counts on exports that are still warming up.
+**Cause.** The router stamped a few records a millisecond apart for its two destinations, so each copy seemed to have more than the other. That was excused, and a real lack with it. Steady loss excused any lack too, and declared copies were never asked.
 
-**Fix.** None has been tried. Comparing rates at a retirement would catch only the larger lack, and a tighter margin would refuse true copies, whose rates are measured over different seconds. Collectors could report their records by address family.
+**Fix.** The excuse is gone. Copies that each seem to have more are compared without times, for as long as their series prove them copies. Replicas name each collector that may lack something, also of a declared router. Whole copies that stamp differently now have complete windows, where all were partial.
 
-**Test.** `regressions/ops/drain_trusts_a_copy_without_ipv6.py` is expected to fail.
+**Cost.** A drain is refused for about ten seconds after such stamps first show, and while the other collector loses datagrams most of the time. Copies that stamp differently and have under ten senders must be declared.
+
+**Tests.** `crates/collect/collector/tests/streams/stand_ins.rs`, and `regressions/ops/drain_trusts_a_copy_without_ipv6.py`.
