@@ -742,6 +742,9 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Attacks were in the wrong period's or the wrong customer's report](attacks-in-the-wrong-report.md)
 - [Traffic that was not counted read as none, and a bound as exact](uncounted-traffic-read-as-zero.md)
 - [Shares of a flood were false, or had no margin](false-shares-of-a-flood.md)
+- [The screens' smaller faults](smaller-faults-of-the-screens.md)
+- [Rounding raised a description's rate, and a load named the wrong limit](rounding-raised-a-description.md)
+- [An alert emptied earlier seconds of its target's rule's curve](alert-emptied-a-rules-earlier-seconds.md)
 - [Under frequent faults, few records had upper ends](few-records-had-upper-ends.md)
 - [A description said that steady routers may be missing](steady-routers-were-said-to-be-missing.md)
 - [After an outbound alert, a flood that was not blocked paged nobody](outbound-page-hid-an-unblocked-flood.md)

@@ -14,7 +14,7 @@ use crate::gist::Gist;
 use crate::totals::Totals;
 
 /// A curve begins this many seconds before the flood, to show the onset.
-const LEAD_SECONDS: i64 = 2;
+pub(crate) const LEAD_SECONDS: i64 = 2;
 /// An attack's last seconds may never be read, and the newest seconds of one that goes on have yet to be.
 const UNREAD_SECONDS: i64 = 6;
 /// However soon an attack ends, its rule may be installed and described for this long after it began.

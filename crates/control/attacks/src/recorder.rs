@@ -18,7 +18,7 @@ use rangemap::RangeSet;
 use crate::curve::{Curve, CurveSecond};
 use crate::neighbours::Neighbours;
 use crate::reading::{TargetLimits, proof};
-use crate::record::{AtEdge, Details, Head, ONSET_MS, Record};
+use crate::record::{AtEdge, Details, Head, LEAD_SECONDS, ONSET_MS, Record};
 use crate::totals::Totals;
 
 /// The most changes or targets that one call takes on, so that it holds no lock for long.
@@ -111,6 +111,32 @@ impl Open {
         known.map(move |epoch| (epoch, account.in_hindsight(target, epoch)))
     }
 
+    fn stopped_in(&self, epoch: Epoch) -> ClassSet {
+        if self.attack.is_alert { self.rule.filter.classes } else { self.attack.matched_in(epoch) }
+    }
+
+    /// A rule and an alert that share a second divide it by what the rule matches. Returns its own part, and its classes.
+    fn part_of(&self, epoch: Epoch, second: Second, other: &Attack) -> (Second, ClassSet) {
+        let in_part = second.in_part();
+        let [hit, spared] = if in_part.is_empty() { [second.clone(), second] } else { second.divided() };
+        if self.attack.is_alert {
+            (spared, ClassSet::ALL.without(other.matched_in(epoch)) | in_part)
+        } else {
+            (hit, self.stopped_in(epoch))
+        }
+    }
+
+    /// Whether an alert's record shows its part of a rule's second. It has the earlier ones only to find its flood's onset.
+    fn shows(&self, epoch: Epoch, second: &Second, rule: &Attack, plans: &Plans) -> bool {
+        epoch >= self.attack.began_at.epoch() - LEAD_SECONDS || {
+            let (part, own) = self.part_of(epoch, second.clone(), rule);
+            TargetLimits::of(&self.rule, plans.at(epoch))
+                .read(&part, own, self.stopped_in(epoch))
+                .0
+                .is_suspect()
+        }
+    }
+
     /// Its unsaved seconds before `end`, with no story. `on_target` are all the attacks on its target.
     fn read(
         &self,
@@ -125,21 +151,14 @@ impl Open {
         let rescued =
             self.rescued.iter().filter(|(it, _)| *it < end && attack.seconds().contains(it)).cloned();
         for (epoch, second) in rescued.chain(self.in_account(self.unsaved_in_context(end), account)) {
-            // A rule and an alert that share a second divide it by what the rule matches.
-            let mut others = on_target.iter().map(|open| &open.attack).filter(|it| !it.is_sighting);
-            let beside = others.find(|it| it.is_alert != attack.is_alert && it.seconds().contains(&epoch));
-            let stopped = if attack.is_alert { self.rule.filter.classes } else { attack.matched_in(epoch) };
-            let own = match beside {
-                None => ClassSet::ALL,
-                Some(rule) if attack.is_alert => {
-                    ClassSet::ALL.without(rule.matched_in(epoch)) | second.in_part()
-                }
-                Some(_) => stopped,
-            };
-            let second = match beside.filter(|_| !second.in_part().is_empty()).map(|_| second.divided()) {
-                Some([_, spared]) if attack.is_alert => spared,
-                Some([hit, _]) => hit,
-                None => second,
+            let mut others = on_target.iter().filter(|it| !it.attack.is_sighting);
+            let beside = others
+                .find(|it| it.attack.is_alert != attack.is_alert && it.attack.seconds().contains(&epoch));
+            let beside = beside.filter(|it| attack.is_alert || it.shows(epoch, &second, attack, plans));
+            let stopped = self.stopped_in(epoch);
+            let (second, own) = match beside {
+                Some(other) => self.part_of(epoch, second, &other.attack),
+                None => (second, ClassSet::ALL),
             };
             let limits = TargetLimits::of(&self.rule, plans.at(epoch));
             // A reading across a change of hands holds both owners' drops.

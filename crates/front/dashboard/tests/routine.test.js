@@ -54,8 +54,13 @@ test("a collector is drained once its router has another, and its stop is then n
     return (await page.locator("dialog").count()) === 0;
   });
   await see(page, "<i>new disk", "table");
+  await see(page, "from 1 address", ".figures");
   await cluster.kill("collector-0");
   await see(page, "drained, down");
+  await page
+    .locator(".figure", { hasText: /^Collectors/ })
+    .locator(".value.warn")
+    .waitFor();
   await page.locator(".problem", { hasText: "collector-0 is down" }).waitFor({ state: "detached" });
   await press(page, "End…");
   await agree(page, "End");

@@ -73,3 +73,75 @@ test("a report is of the period that has just been typed, and of the customer wh
   const [file] = await Promise.all([page.waitForEvent("download"), press(page, "Report")]);
   assert.match(file.suggestedFilename(), /^attacks-acme-2020-01-1[456]-2.*html$/);
 });
+
+test("a flood that meets an order has its load named by the total that it is held against", async (t) => {
+  await cluster.output("rules", "add", "198.18.2.7", "--match", "esp");
+  inbound.traffic.set("198.18.2.7", 80);
+  t.after(() => inbound.traffic.delete("198.18.2.7"));
+  const { live } = await eventually("it is held against the total", async () =>
+    (await cluster.get(SERVER, "rules?within=198.18.2.7")).rules?.find(
+      (/** @type {Rule} */ rule) => rule.origin === "operator" && rule.live?.load_limit?.pps === 600_000,
+    ),
+  );
+  assert.equal(live.load_limit_name, "customer");
+});
+
+test("an old link, a date with no time and a table of traffic are explained", async () => {
+  await see(await signedIn("?at=1000"), /The minute of .*(Jan|Dec).* no longer exists/);
+  await see(await signedIn(), "Dropped traffic is counted here only if");
+  const report = await signedIn("report");
+  await report.getByLabel("From").pressSequentially("01");
+  await report.getByLabel("From").blur();
+  await see(report, "needs a date and a time");
+});
+
+test("no outcome is cut off and no main panel shrinks at 1280 px, and a phone shows every tab and state", async () => {
+  const isCut = (/** @type {Element} */ element) => element.scrollWidth > element.clientWidth;
+  const preview = await signedIn("settings?tab=limits");
+  await press(preview, "Preview the plan in force");
+  await see(preview, "Outcome", "thead");
+  assert.equal(await preview.locator(".body", { hasText: "Outcome" }).evaluate(isCut), false);
+  const { id, incident } = await listed("rules", "customer");
+  for (const view of ["health", `attack?id=${id}`]) {
+    const panels = (await signedIn(view)).locator(".panel.main");
+    await panels.first().waitFor();
+    assert.ok(await panels.evaluateAll((all) => all.every((panel) => panel.clientHeight > 150)), view);
+  }
+  for (const [view, shown] of [
+    ["attacks", ".choice a"],
+    [`incident?id=${incident}`, ".trail .state"],
+  ]) {
+    const parts = (await signedIn(view, (page) => page.setViewportSize({ width: 360, height: 700 }))).locator(
+      shown,
+    );
+    await parts.first().waitFor();
+    const fit = (/** @type {Element[]} */ all) =>
+      all.every(
+        (it) =>
+          it.getBoundingClientRect().right <=
+          Math.min(360, it.parentElement?.getBoundingClientRect().right ?? 0) + 1,
+      );
+    assert.ok(await parts.evaluateAll(fit), view);
+  }
+});
+
+test("an ended alert says that it was one, a long list of vectors says that it is cut, and huge numbers are refused", async () => {
+  const { id } = await listed("alerts", "unlisted");
+  const vectors = ["udp", "tcp", "syn", "gre", "ntp", "dns"].map((key) => ({ key, packets: 9, bytes: 900 }));
+  const ended = { state: "ended", ended_at: Date.now(), live: undefined, vectors };
+  const page = await signedIn(`attack?id=${id}`, (page) =>
+    page.route(new RegExp(`/(rules|attacks)/${id}`), async (route) =>
+      route
+        .fulfill({
+          json: { ...(await cluster.get(SERVER, route.request().url().split("/v1/")[1])), ...ended },
+        })
+        .catch(() => {}),
+    ),
+  );
+  await see(page, "it was an alert, as no row");
+  await see(page, "Vector, top 4");
+  const tokens = await signedIn("settings?tab=tokens");
+  await press(tokens, "Add a token…");
+  await tokens.getByLabel("Expires after").fill("1e30");
+  await tokens.locator("input[name=days]:invalid").waitFor();
+});

@@ -1,7 +1,7 @@
 // Where the traffic view's numbers come from: pushed seconds or saved minutes, the newest or a pinned one.
 
 import { Answer, Refusal, call } from "./api.js";
-import { duration, target } from "./format.js";
+import { day, duration, minute, target } from "./format.js";
 import { MOST_MARKS, marks, minuteOf, minutes, stepFor } from "./history.js";
 import { KEPT_SECONDS, live } from "./live.js";
 import { epochOf } from "./route.js";
@@ -175,7 +175,14 @@ export class Source {
     } catch (error) {
       if (!(error instanceof Refusal && error.status === 404)) throw error;
     }
-    return this.#loadPeriod(`minutes/${minuteOf(epoch)}`, 60);
+    return this.#loadPeriod(`minutes/${minuteOf(epoch)}`, 60).catch((error) => {
+      if (error instanceof Refusal)
+        error.message = error.message.replace(
+          /^minute \d+/,
+          `The minute of ${day(1000 * epoch)}, ${minute(1000 * epoch)}`,
+        );
+      throw error;
+    });
   }
 
   /** An idle second or minute looks like one from before the row was added, but a series tells them apart.

@@ -393,6 +393,19 @@ fn a_rule_and_an_alert_on_one_target_share_no_packet() {
     assert_eq!(totals(&controller), [("Acme".into(), Some(10), 30_000), ("Acme".into(), Some(20), 40_000)]);
 }
 
+#[test]
+fn a_rule_keeps_the_usual_traffic_of_the_seconds_before_an_alerts_flood() {
+    let mut controller = Controller { is_current: false, ..Controller::new() };
+    controller.block("r1", START, Class::Syn.into());
+    let usual = |_| Traffic { seen: vec![(Class::Syn, 2000), (Class::Udp, 50)], ..Traffic::default() };
+    controller.play(START..START + 20, usual);
+    controller.alert(target(), START + 20);
+    controller.is_current = true;
+    controller.save(START + 40);
+    let curve = controller.get(1).curve.0;
+    assert!((START..START + 18).all(|epoch| curve[&epoch].seen == Bounds::exactly(packets(2050))));
+}
+
 fn with_order(selector: Selector) -> Controller {
     let (mut controller, measures) = (Controller::new(), vec![Measure::Match { selector, action: None }]);
     let block = Block { measures, ..Block::new(target(), ClassSet::NONE, None, "ana") };

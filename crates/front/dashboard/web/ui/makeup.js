@@ -35,7 +35,7 @@ function tables(makeup, facets) {
     if (lines.length === 0) return [];
     if (unknown) lines.push({ name: h("span.muted", null, "unknown"), share: unknown });
     return table(lines, [
-      [heading, (line) => line.name, "fill"],
+      [heading, (line) => line.name, "wrap"],
       ["Packets", ({ volume }) => volume && rate(volume, "packets"), "num"],
       [
         "Share",

@@ -97,7 +97,10 @@ function headline({ nodes, exporters, leader, plan, unheard }) {
     figure(
       "Exporters live",
       `${active.length} / ${isSomeUnheard ? "?" : exporters.length}`,
-      [`${warned} with warnings`, addresses < exporters.length && `, from ${addresses} addresses`],
+      [
+        `${warned} with warnings`,
+        addresses < exporters.length && `, from ${addresses} address${addresses === 1 ? "" : "es"}`,
+      ],
       active.length === exporters.length && !isSomeUnheard ? "plain" : "warn",
     ),
   ];

@@ -350,7 +350,9 @@ function rowsPanel(source, by, moment, palette) {
         meaning,
         !live.customer && [" Missing: ", missing.join("; ") || "the rest of the minute"],
       ),
-    rows.length > 0 ? [content, more] : empty(point ? nothing : error || "No data yet."),
+    rows.length > 0
+      ? [content, more, empty("Dropped traffic is counted here only if the routers export it.")]
+      : empty(point ? nothing : error || "No data yet."),
   );
 }
 

@@ -15,9 +15,19 @@ use crate::window::Lack;
 /// A router that holds its flows for longer than this may have exported nothing of a flood that has just begun.
 const PROMPT_SECONDS: Epoch = 2;
 
-fn rate(portion: Portion, exporter: Option<IpAddr>) -> ShapeRate {
-    let [packets, bytes] = portion.amounts.map(|amount| amount.round() as u64);
-    ShapeRate { shape: portion.shape, exporter, volume: Volume { packets, bytes } }
+/// A portion of unsampled export can be under a packet a second, so what rounding takes from one goes to the next.
+fn rates(portions: impl Iterator<Item = (Portion, Option<IpAddr>)>) -> Vec<ShapeRate> {
+    let mut owed = [0.0_f64; 2];
+    let rate = |(portion, exporter): (Portion, _)| {
+        let [packets, bytes] = [0, 1].map(|unit| {
+            owed[unit] += f64::from(portion.amounts[unit]);
+            let whole = owed[unit].round() as u64;
+            owed[unit] = (owed[unit] - whole as f64).min(0.5);
+            whole
+        });
+        ShapeRate { shape: portion.shape, exporter, volume: Volume { packets, bytes } }
+    };
+    portions.map(rate).collect()
 }
 
 impl Replica {
@@ -31,7 +41,7 @@ impl Replica {
         self.outputs.extend(self.detector.poll_watch().map(|watch| super::Output::Watch(None, watch)));
         Reply::Shapes(shapes.map(|shapes| Shapes {
             now: self.with_exporters(shapes.now),
-            usual: shapes.usual.map(|usual| usual.into_iter().map(|it| rate(it, None)).collect()),
+            usual: shapes.usual.map(|usual| rates(usual.into_iter().map(|it| (it, None)))),
         }))
     }
 
@@ -51,7 +61,7 @@ impl Replica {
     }
 
     fn with_exporters(&self, portions: Vec<(Portion, CollectorId, Source)>) -> Vec<ShapeRate> {
-        portions.into_iter().map(|(it, id, source)| rate(it, self.streams.exporter_of(id, source))).collect()
+        rates(portions.into_iter().map(|(it, id, source)| (it, self.streams.exporter_of(id, source))))
     }
 
     /// Whether the specimens of a target's second are from every router. Its window need not have settled.
@@ -74,5 +84,22 @@ impl Replica {
                 .ledgers
                 .get(&epoch)
                 .is_some_and(|it| it.shown_lacks(Status::Partial).into_iter().all(is_harmless))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::{Class, Shape};
+
+    use super::*;
+
+    #[test]
+    fn portions_of_under_a_packet_a_second_keep_their_sum() {
+        for (each, packets) in [(0.7, 700), (0.3, 300)] {
+            let portion =
+                Portion { shape: Shape::UNKNOWN, class: Class::Udp, samples: 1, amounts: [each, 50.0] };
+            let rates = rates(std::iter::repeat_n((portion, None), 1000));
+            assert_eq!(rates.iter().map(|it| it.volume).sum::<Volume>(), Volume { packets, bytes: 50_000 });
+        }
     }
 }

@@ -196,7 +196,7 @@ function learned(all) {
             ["Row", (row) => (row.level === "customer" ? "*" : row.prefix)],
             ["Level", (row) => row.level],
             ["Sustained", (row) => traffic(row.sustained), "num"],
-            ["Limit", (row) => limitOf(row.limit), "num"],
+            ["Limit", (row) => limitOf(row.limit), "num.text"],
             ["Proposed", (row) => limitOf(row.proposed), "num"],
           ]),
       cutShort(proposals.length, all.proposals_total, "The download has them all."),
@@ -242,15 +242,17 @@ function previewed({ past, now, from, slices, warnings: notes }) {
                 : isPast || (row.level === "host" && target(row.target) === row.target)
                   ? `${row.level} of ${row.target}`
                   : row.target,
+            "name",
           ],
-          ["Peak", (row) => ends({ at_least: row.peak, at_most: row.peak_at_most }, traffic), "num"],
+          ["Peak", (row) => ends({ at_least: row.peak, at_most: row.peak_at_most }, traffic), "num.text"],
           ["Limit", (row) => limitOf(row.limit), "num"],
           isPast && [
             "When",
             (row) =>
               `in ${row.slices} of ${Math.max(slices, row.slices)} slices, last ${moment(row.last * 1000)}`,
+            "text",
           ],
-          ["Outcome", outcomeOf],
+          ["Outcome", outcomeOf, "prose"],
         ],
       ),
     cutShort(
