@@ -128,18 +128,19 @@ test("no outcome is cut off and no main panel shrinks at 1280 px, and a phone sh
 test("an ended alert says that it was one, a long list of vectors says that it is cut, and huge numbers are refused", async () => {
   const { id } = await listed("alerts", "unlisted");
   const vectors = ["udp", "tcp", "syn", "gre", "ntp", "dns"].map((key) => ({ key, packets: 9, bytes: 900 }));
-  const ended = { state: "ended", ended_at: Date.now(), live: undefined, vectors };
-  const page = await signedIn(`attack?id=${id}`, (page) =>
-    page.route(new RegExp(`/(rules|attacks)/${id}`), async (route) =>
-      route
-        .fulfill({
-          json: { ...(await cluster.get(SERVER, route.request().url().split("/v1/")[1])), ...ended },
-        })
-        .catch(() => {}),
-    ),
+  const record = await eventually("it has a record", async () => {
+    const found = await cluster.get(SERVER, `attacks/${id}`);
+    return found.id && { ...found, vectors };
+  });
+  const attacks = [{ ...record, state: "ended", ended_at: Date.now() }];
+  /** @param {string} view @param {RegExp} path @param {object} json */
+  const given = (view, path, json) =>
+    signedIn(view, (page) => page.route(path, (route) => route.fulfill({ json })));
+  await see(
+    await given("attacks?show=past", /v1\/attacks/, { attacks, next: null, unheard: [] }),
+    "it was an alert, as no row",
   );
-  await see(page, "it was an alert, as no row");
-  await see(page, "Vector, top 4");
+  await see(await given(`attack?id=${id}`, /v1\/attacks\//, record), "Vector, top 4");
   const tokens = await signedIn("settings?tab=tokens");
   await press(tokens, "Add a token…");
   await tokens.getByLabel("Expires after").fill("1e30");
