@@ -6,7 +6,7 @@
 
 **Cause.** The order got its notice and its end in one commit, so no replica had time to prove the flood.
 
-**Fix.** A leader that owes a notice when it comes to be able to commit ends no order for 4 s. Nothing puts that time off, so slow commits cannot hold an order for good.
+**Fix.** A leader that comes to be able to commit, and finds an order overdue or owed notice, ends no order for 4 s. At first nothing put that time off. But a leader that outlived the outage had spent it on a notice that was lost, and a carpet passed in three of six runs. It now starts again while an overdue order has no notice, and for no other cause, so slow commits cannot hold an order for good.
 
 **Cost.** After such an outage, orders end up to 4 s later.
 

@@ -30,22 +30,27 @@ const NOTICE_MS: i64 = 3000 + AHEAD_MS;
 /// A leader that has proposed nothing for this long was not able to.
 const OUTAGE: Duration = Duration::from_secs(2);
 
-/// No notice can be given while nothing can be committed. If one is owed after such a time, no order ends until it has run.
+/// An order's last seconds may pass while nothing can be committed. No order then ends until a whole notice has run.
 #[derive(Debug, Default)]
 pub(crate) struct Respite {
     polled_at: Option<Instant>,
-    /// Nothing puts it off, so orders end however slow the commits are.
+    /// Only a notice that is still lacking puts it off, so orders end however slow the commits are.
     until: Option<Instant>,
 }
 
 impl Respite {
     /// The milliseconds that are left of it, at a moment at which commands can be proposed.
-    fn poll(&mut self, now: Instant, owes_notice: bool) -> i64 {
-        if self.polled_at.replace(now).is_none_or(|at| now - at > OUTAGE) && owes_notice {
-            self.until.get_or_insert(now + Duration::from_millis(NOTICE_MS as u64));
+    fn poll(&mut self, owes_notice: bool, context: Context<'_>) -> i64 {
+        let Context { ledger, now, instant, .. } = context;
+        let follows_outage = self.polled_at.replace(instant).is_none_or(|at| instant - at > OUTAGE);
+        let overdue = || ledger.expiring_by(now).filter(|rule| may_be_blocked(rule.target(), context));
+        if overdue().any(|rule| rule.orders.iter().any(|it| it.is_owed_notice(now)))
+            || (follows_outage && self.until.is_none() && (owes_notice || overdue().next().is_some()))
+        {
+            self.until = Some(instant + Duration::from_millis(NOTICE_MS as u64));
         }
-        self.until.take_if(|until| *until <= now);
-        self.until.map_or(0, |until| (until - now).as_millis() as i64)
+        self.until.take_if(|until| *until <= instant);
+        self.until.map_or(0, |until| (until - instant).as_millis() as i64)
     }
 }
 
@@ -56,7 +61,7 @@ fn may_be_blocked(target: IpNet, Context { ledger, plan, now, .. }: Context<'_>)
 impl Decider {
     pub(crate) fn expiries(&mut self, context: Context<'_>) -> impl Iterator<Item = Command> {
         let notices = self.notices(context);
-        let respite_ms = self.respite.poll(context.instant, notices.is_some());
+        let respite_ms = self.respite.poll(notices.is_some(), context);
         let inherit = (respite_ms <= AHEAD_MS).then(|| self.inheritances(context)).flatten();
         let expire =
             (respite_ms == 0 && context.ledger.is_expiry_due(context.now)).then_some(Command::Expire);

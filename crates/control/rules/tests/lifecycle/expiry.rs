@@ -227,9 +227,13 @@ fn a_subnets_order_ends_on_time_though_its_counter_is_over_the_limit() {
 
 #[test]
 fn an_order_that_ran_out_while_nothing_could_be_committed_gets_its_notice_and_then_ends() {
-    for (restarts, is_flooded) in iproduct!([false, true], [false, true]) {
+    for (before, restarts, is_flooded) in iproduct!([13, 17], [false, true], [false, true]) {
         let mut rig = ordered_for_twenty_seconds(&["udp"]);
-        rig.pass(13, &Second::quiet());
+        rig.pass(before, &Second::quiet());
+        if before == 13 {
+            rig.stall(5000);
+            assert!(!rig.propose().is_empty(), "a notice is proposed, and lost");
+        }
         restarts.then(|| rig.restart());
         rig.stall(10_000);
         rig.pass(2, &Second::quiet());
