@@ -14,6 +14,8 @@
 
 The last three moved from the known issues to [the manual](../../docs/detection.md#when-a-rule-ends).
 
-**A second review** looked for an early end or a wrong answer among these. The lift to look is the only one that lets a flood pass, and it is a known issue, as are starved replicas. The rate limit, the missing nodes and the slow commit only hold a rule longer. The split flood stays filtered, and merely does not step up.
+**A second review** looked for an early end or a wrong answer among these. The lift to look is the only one that lets a flood pass, and no fix exists for it. Starved replicas are a known issue. The rate limit, the missing nodes and the slow commit only hold a rule longer. The split flood stays filtered, and merely does not step up.
 
 **A router that joins in a flood's last second.** Its records are the same whether they are new usual traffic, or the flood moving to that router. If it then falls silent, the first is owed an end and the second a hold. It counts as a carrier, which is the safe side (`a_router_whose_traffic_begins_in_a_floods_last_second_may_be_carrying_it`).
+
+**A total's rules and a silent router.** The other shards send a total's home only sums, so no router is known not to have carried its flood. Each may therefore hold the rules for ten minutes, as promised. It is given up by the same code as in `a_router_whose_share_nobody_remembers_holds_a_rule_for_ten_minutes`.

@@ -6,6 +6,8 @@
 
 **Cause.** Every request of an unnamed series was counted as one poller's turn, so the flood's end looked like a poller's death.
 
-**A fix that was undone.** When all drops ended and nothing showed a death, each earlier second's requests with drops counted as one. The route then went after 63 s, but another [rule ended in mid-flood](poller-died-as-drops-ended.md). So this bug is open. [Pollers](../pollers.md#one-program-that-posts-less) has the options.
+**A fix that was undone.** When all drops ended and nothing showed a death, each earlier second's requests with drops counted as one. The route then went after 63 s, but another [rule ended in mid-flood](poller-died-as-drops-ended.md). [Pollers](../pollers.md#one-program-that-posts-less) has the options.
 
-**Test.** `regressions/edges/fewer_posts_hold_a_rule.py` is expected to fail.
+**Why no fix exists.** Two pollers at one address send the very same requests if one dies in mid-flood just as the other's drops end. That rule is owed a hold, and this one an end. The rule is held, which is the safe side, and a name avoids it. 0.6.0 ended both.
+
+**Tests.** `a_poller_that_dies_just_as_the_other_drops_end_holds_rules` holds the ten minutes, and `a_named_program_that_posts_less_after_a_flood_holds_no_rule` the name.

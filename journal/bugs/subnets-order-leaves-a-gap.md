@@ -8,4 +8,4 @@
 
 **Fix.** There is none. Keeping the order would block a subnet that is under its limit, and lifting it is the only way to see which it is.
 
-**Test.** `rules/subnet_order_ends_over_a_hosts_flood` is expected to fail. `a_subnets_order_ends_on_time_though_its_counter_is_over_the_limit` holds the other side.
+**Test.** `rules/subnet_order_ends_over_a_hosts_flood` holds the three seconds that a block may take from its export. `a_subnets_order_ends_on_time_though_its_counter_is_over_the_limit` holds the other side.

@@ -1,8 +1,9 @@
-"""An order on a subnet runs out over a flood on one of its hosts, and the flood passes.
+"""An order on a subnet runs out over a flood on one of its hosts, and the flood must be blocked from when it is exported.
 
 Input: limits of 200k for a host and 1M for a subnet, behind an edge that posts its drops and does not export them. An operator drops UDP to a /24 for 20 s,
 and one host in it then gets 800k. With --exported the drops are exported too. With --renew the order is given again in its last seconds.
-Right: no gap (docs/rule-ends.md). With --control the order is on the host.
+Right: the order ends, since the same counter from the whole /24 is owed no rule, and the host is blocked within 3 s (P1).
+With --control the order is on the host. Then, as with --exported, there is no gap.
 """
 
 import sys
@@ -27,4 +28,5 @@ with Cluster() as cluster:
             renews, began = False, time.time()
         time.sleep(0.02)
     shown = edge.shown()
-finish(not gap, (f"the flood passed from {gap[0]:.1f} to {gap[-1]:.1f} s" if gap else "no gap") + f"; then the edge had {shown}")
+is_in_time = not gap or (not CONTROL and "--exported" not in sys.argv and gap[-1] - gap[0] < 3)
+finish(is_in_time and "/24" not in str(shown), (f"the flood passed from {gap[0]:.1f} to {gap[-1]:.1f} s" if gap else "no gap") + f"; then the edge had {shown}")

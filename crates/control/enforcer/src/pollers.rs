@@ -249,6 +249,14 @@ pub(crate) mod tests {
         }
     }
 
+    /// Without the name, these are the posts of the test above.
+    #[test]
+    fn a_named_program_that_posts_less_after_a_flood_holds_no_rule() {
+        let (mut pollers, twice) = (Pollers::default(), ["a"; 2].map(|it| Poller::Named(it.into())));
+        after(&mut pollers, &twice, 0..30);
+        assert_eq!(after(&mut pollers, &twice[..1], 30..75), (true, false));
+    }
+
     #[test]
     fn posts_that_a_pause_kept_back_are_no_further_pollers() {
         for resumed_ms in (20_000..45_000).step_by(100) {

@@ -87,6 +87,14 @@ fn no_more_passes_a_rate_limit_than_its_rate_at_each_device() {
     );
 }
 
+/// One edge passes 500 of 800 and drops the rest. Neither edge counts what it passes, so the other may have passed 300.
+#[test]
+#[should_panic(expected = "usual traffic holds the rule")]
+fn known_issue_usual_traffic_under_a_rate_limit_lets_its_rule_end() {
+    let mut rig = flooded(Class::Udp, |row| row.action = rate_limit(500));
+    assert!(rig.lasts(&second(Class::Udp, 800, [300, 0])).is_some(), "usual traffic holds the rule");
+}
+
 #[test]
 fn a_rate_limited_flood_is_as_large_as_what_passes_and_what_is_dropped() {
     for (seen, dropped, step) in [(8, 12, Blackhole), (20, 12, Blackhole), (12, 4, Filter), (14, 6, Filter)] {

@@ -80,9 +80,9 @@ fn a_rate_limit_keeps_one_route_so_that_it_lets_its_rate_through_only_once() {
     assert_eq!(bench.fit().1.len(), 2);
 }
 
+/// The next second's traffic may all be in either protocol and within the rate, so neither route can have less than all of it.
 #[test]
-#[should_panic(expected = "each route passes the whole rate")]
-fn known_issue_a_rate_limit_of_several_routes_lets_its_rate_through_only_once() {
+fn each_route_of_a_rate_limit_lets_just_its_matchs_rate_through() {
     let mut bench = Bench::new(3000);
     bench.put(Filter {
         action: Action::RateLimit { bps: 8000 },
@@ -90,10 +90,7 @@ fn known_issue_a_rate_limit_of_several_routes_lets_its_rate_through_only_once() 
     });
     let udp = Packet::to("10.1.0.7");
     let verdicts = [udp, Packet { protocol: Protocol::Icmp, ..udp }].map(|it| bench.router().verdict(it));
-    assert!(
-        bench.fit().1.len() == 1 || verdicts != [Verdict::Allow(8000); 2],
-        "each route passes the whole rate"
-    );
+    assert_eq!((bench.fit().1.len(), verdicts), (2, [Verdict::Allow(8000); 2]));
 }
 
 /// A block that no order can turn on a trusted host takes 32 routes, so 93 floods would fill this edge.
@@ -117,4 +114,22 @@ fn with_no_room_a_trusted_source_costs_a_rule_one_route_which_is_announced_befor
     }
     let flood = Packet { src: [203, 0, 113, 1].into(), ..packet };
     assert_eq!(Router::new(&routes).verdict(flood), Verdict::Allow(0));
+}
+
+#[test]
+fn a_trusted_source_passes_any_nest_of_redirects_and_rate_limits_and_changes_nothing_for_others() {
+    for seed in 0..100 {
+        let mut bench = any_nest(seed, [150, 3000][seed as usize % 2]);
+        let before = bench.router();
+        bench.trusted.push(Packet::to("10.0.0.0").src.into());
+        let after = bench.router();
+        for trusted in packets() {
+            let other = Packet { src: [203, 0, 113, 1].into(), ..trusted };
+            assert_eq!(
+                [trusted, other].map(|it| after.verdict(it)),
+                [Verdict::Pass, before.verdict(other)],
+                "seed {seed}"
+            );
+        }
+    }
 }
