@@ -26,6 +26,8 @@ const CURRENT: Duration = Duration::from_secs(1);
 const RESEND_WAIT: Duration = Duration::from_secs(10);
 /// The most ranges that a stream keeps. Beyond it the oldest hole is given up, and its windows stay partial.
 const MAX_RANGES: usize = 1024;
+/// The most streams of one collector that are remembered after their windows.
+const MOST_DEAD: usize = 16;
 /// A collector that has seen no nearer to the present than this has a slow exporter.
 const SLOW_EXPORT_MS: i64 = 1500;
 /// Past so many sources at one collector, their exporters are learned afresh.
@@ -349,11 +351,17 @@ impl Streams {
         })
     }
 
-    /// Forgets the dead streams that are in no window from `horizon` on. If one of their deltas comes again,
-    /// its sketches are too old to be merged.
+    /// Forgets the dead streams that are in no window from `horizon` on. If one of their deltas came again, it would pass for late
+    /// data. So the newest stay until their collector is back and has no more of them to send.
     pub(crate) fn forget_before(&mut self, horizon: Epoch, now: Instant) {
-        for collector in &mut self.collectors {
-            collector.streams.retain(|_, stream| stream.newest_window >= horizon || stream.is_live(now));
+        for id in 0..self.collectors.len() as CollectorId {
+            let has_sent_all = self.unbroken_since(id, now).is_some_and(|at| now - at >= RESEND_WAIT);
+            let streams = &mut self.collectors[usize::from(id)].streams;
+            let dead =
+                streams.extract_if(.., |_, stream| stream.newest_window < horizon && !stream.is_live(now));
+            let mut dead = Vec::from_iter(dead);
+            dead.sort_by_key(|(_, stream)| stream.newest_window);
+            streams.extend(dead.into_iter().rev().take(if has_sent_all { 0 } else { MOST_DEAD }));
         }
     }
 }

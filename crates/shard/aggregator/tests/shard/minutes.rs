@@ -131,6 +131,27 @@ async fn a_record_for_a_minute_whose_windows_are_gone_supersedes_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_a_collector_resends_after_a_long_stop_supersedes_a_minute_only_if_some_of_it_is_new() {
+    for (stop_seconds, is_new) in [(260.0, false), (260.0, true), (700.0, false)] {
+        let mut shard = Shard::start().await;
+        let start = shard.run_into_next_minute(45).await;
+        if is_new {
+            shard.collectors[0].reaches.clear();
+        }
+        shard.run(2.0).await;
+        let spool = shard.collectors[0].sent.clone();
+        shard.collectors[0].running = false;
+        shard.run(stop_seconds).await;
+        shard.restart_collector(0);
+        shard.run(2.0).await;
+        assert!(!saved(&mut shard, "a", start).await.superseded);
+        shard.collectors[0].send_spool(&spool);
+        shard.run(5.0).await;
+        assert_eq!(saved(&mut shard, "a", start).await.superseded, is_new, "after {stop_seconds} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lone_replica_saves_nothing_until_a_sibling_is_back() {
     let mut shard = Shard::start().await;
     shard.world.isolate("b");
