@@ -95,6 +95,23 @@ fn a_flood_that_is_slow_to_prove_is_no_later_for_its_rows_move() {
 }
 
 #[test]
+fn a_move_at_any_time_delays_no_flood_that_is_barely_over_its_limit() {
+    use crate::network::{Cache, Network, PROMPT, Router, addresses, late};
+    for router in [late(3000), Router { cache: Cache::Scanned(300), ..PROMPT }] {
+        for (hosts, kpps) in [(1, 20.5), (50, 102.0)] {
+            let mut network =
+                Network { shards: 2, ..Network::new(row("10.0.0.0/16", [20, 20 * 5, 1 << 20])) };
+            network.send(router, &addresses("10.0.1.1", hosts, 1), Class::Udp, kpps, 2000..32_000);
+            let (unmoved, ..) = network.play(32_000).blocks[0];
+            for second in [1, 4, 20] {
+                let blocks = Network { moves_at: Some([second, 100]), ..network.clone() }.play(32_000).blocks;
+                assert!(blocks.len() == 1 && blocks[0].0 <= unmoved, "{second}: {blocks:?}, not {unmoved}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_watched_hosts_own_traffic_does_not_pass_for_a_rise_where_its_row_has_just_moved() {
     use crate::network::{Network, PROMPT, addresses};
     let host = addresses("10.0.1.1", 1, 1);
