@@ -198,7 +198,7 @@ impl Driver {
                 let due = self.replica.detect(now);
                 self.flush();
                 has_more = due.is_some_and(|due| due <= now.time);
-                if !(is_wary && has_more) || now.instant - drained_at >= RATIONED_TURN {
+                if !(is_wary && has_more) || self.now().instant - drained_at >= RATIONED_TURN {
                     break due;
                 }
             };

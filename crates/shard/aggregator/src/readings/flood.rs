@@ -202,7 +202,12 @@ impl Flood {
         // Nobody knows whether a second was flooded if its records have only now come. But what a cut has kept back can be weighed.
         let is_late = epoch < sources.epoch - DUE_SECONDS;
         let was_cut = || (epoch..=epoch + DUE_SECONDS).any(is_unheard);
-        let is_weighed = || was_cut() && sources.detector.breadth(target, TOO_BROAD) < TOO_BROAD;
+        // To a rationed replica that lags, every second of every flood looks like that, and weighing them would take its whole ration.
+        let is_weighed = || {
+            !sources.detector.is_rationed()
+                && was_cut()
+                && sources.detector.breadth(target, TOO_BROAD) < TOO_BROAD
+        };
         let may_be_flooded = epoch <= self.known().1
             || (is_late && (!is_weighed() || self.load_with_unheard((target, epoch), sources) > USUAL_LOAD));
         let is_next = epoch == self.known().1 + 1;

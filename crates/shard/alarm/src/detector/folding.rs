@@ -47,7 +47,7 @@ impl Detector {
 
     fn put_back(&mut self, prefix: IpNet, log: Log) {
         let (now, oldest) = (self.now, self.slice(self.now) - HORIZON);
-        let is_left = self.leaves(prefix);
+        let (is_left, heard_until) = (self.leaves(prefix), self.heard_until());
         let node = &mut self.tree.nodes[&prefix];
         node.log = log;
         // Only the replica that reads a flood can tell that it has gone.
@@ -70,7 +70,7 @@ impl Detector {
         }
         self.foldings.push_back((now.plus_ms(FOLD_MS), prefix));
         let has_quietened =
-            |track: &&mut Track| !track.matched.is_empty() && now.ms_since(track.loud_at) >= QUIET_MS;
+            |track: &&mut Track| !track.matched.is_empty() && heard_until.ms_since(track.loud_at) >= QUIET_MS;
         if let Some(track) = node.track.as_mut().filter(|track| !track.is_quiet).filter(has_quietened) {
             track.is_quiet = true;
             self.agenda.add(prefix, track, now);

@@ -32,12 +32,12 @@ const CLEARING: usize = 2;
 /// What a look costs beside its shares, in shares.
 const LOOK: usize = 300;
 /// A target whose judgement reads more shares than this is watched only while its signs are warm.
-const DEAR: usize = 100_000;
+pub(super) const DEAR: usize = 100_000;
 const PAUSE_MS: [i64; 2] = [4, 250];
 /// A replica that is behind waits this many times as long.
 const PAUSES_BEHIND: i64 = 8;
 /// A flood whose rule has yet to be chosen is judged again this soon, even if nothing comes.
-const WAITING_MS: i64 = 15;
+pub(super) const WAITING_MS: i64 = 15;
 /// A choice that may grow is made again this soon, or after an eighth of its age.
 const CHOOSING_MS: i64 = 50;
 
@@ -68,8 +68,10 @@ impl Detector {
         if self.leaves(target) && hearing.track.proved.iter().all(Option::is_none) {
             return hearing.track.waits_since = Default::default();
         }
-        if self.ration.is_on && now < hearing.track.not_before {
-            return hearing.again_by(hearing.track.not_before);
+        if self.ration.is_on
+            && let Some(due) = self.rests_until(self.case(hearing, row, Test::Chosen))
+        {
+            return hearing.again_by(due);
         }
         let (unjudged_from, is_quiet) = (hearing.track.unjudged_from, hearing.track.is_quiet);
         let present = self.slice(now);
@@ -233,8 +235,8 @@ impl Detector {
     pub(super) fn has_all_sums(&self, Case { track, .. }: Case<'_>) -> bool {
         let (watch, asked_at) = track.asked;
         track.level == Level::Host
-            || self.collectors.have_answered(watch, self.now)
-            || self.now.ms_since(asked_at) >= ANSWER_MS
+            || self.collectors.have_answered(watch, self.heard_until())
+            || self.heard_until().ms_since(asked_at) >= ANSWER_MS
     }
 
     /// The crossing of a ruled target's whole traffic, or else the load of its busiest second. It holds the rule. Only if

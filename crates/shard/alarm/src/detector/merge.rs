@@ -119,7 +119,9 @@ impl Detector {
         let targets = Level::ALL.map(|level| plan.customers.row(id).target(level, host));
         let target = targets.into_iter().find(|target| target.prefix_len() <= length).unwrap_or(targets[2]);
         let since = Time(quarter * QUARTER * SLICE_MS - (backfill_ms(target) - 1000).max(1000));
-        self.apply(target, targets[2], since);
+        if !self.puts_watch_off(target, since) {
+            self.apply(target, targets[2], since);
+        }
     }
 
     /// What lies within the horizon of an amount that is spread up to `last`.

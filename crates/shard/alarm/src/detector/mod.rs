@@ -403,6 +403,7 @@ impl Detector {
         self.fit(&mut found);
         self.judge_customers(&mut found);
         self.add_postponed_signs();
+        self.watch_rows_taken_back();
         self.end_trials();
         self.admit_waiting();
         if self.now.ms_since(self.aged_at) >= AGE_MS {

@@ -4,6 +4,7 @@
 //! replica *leaves* its siblings' rows to them. It passes over those in the alarms that are on their way, and has the collectors take them
 //! out of the next. No agreement is needed, since a replica never leaves its own rows. `journal/rations.md` has the measurements.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use floodwall_model::{ClassSet, Row, RowId, Time};
@@ -11,14 +12,21 @@ use floodwall_wire::alarm::{Places, Tag};
 use ipnet::IpNet;
 
 use super::Detector;
+use super::judge::{DEAR, WAITING_MS};
 use super::proof::Effort;
-use super::track::{Test, Track};
+use super::track::{Case, Test, Track};
 use crate::division::place_of;
+use crate::is_wide;
 
 /// A target rests for a millisecond for each so many shares that its judgement has read.
 const SHARES_PER_MS: usize = 100;
 /// It rests for no longer than this: if it has no flood, and if it has one.
 const LONGEST_REST_MS: [i64; 2] = [400, 2000];
+/// A dear target's rest is longer by the age of the alarms, up to these. A proof is then still fresh enough to be repeated.
+const LAGGED_REST_MS: [i64; 2] = [1000, 5000];
+/// A whole row that has been taken back from a sibling is watched only after this long. The sibling may be silent because it is judging
+/// that very row, which would then silence this replica too.
+const SIBLINGS_STEP_MS: i64 = 2000;
 /// A replica learns that its ration has ended only by doing more. It first counts and answers again, and stays in haste for this long.
 const HASTE_MS: i64 = 5000;
 
@@ -29,6 +37,8 @@ pub(super) struct Ration {
     /// By place: whether a sibling is there that can be relied on, and when its rows were last left to it.
     has_sibling: Places,
     left_at: [Time; 3],
+    /// The warm rows that have just been taken back, each with the time from which its sums are wanted.
+    taken_back: BTreeMap<IpNet, Time>,
 }
 
 /// A row, and the classes of its sums that are not wanted. `None` stands for all of its sums.
@@ -41,6 +51,10 @@ impl Detector {
         if is_rationed {
             self.ration.hasty_until = self.now.plus_ms(HASTE_MS);
         }
+    }
+
+    pub fn is_rationed(&self) -> bool {
+        self.ration.is_on
     }
 
     /// Whether a few milliseconds of work may take a large part of a second.
@@ -116,6 +130,41 @@ impl Detector {
             )
         });
         unwanted.is_none_or(|classes| tag.is_answered_by(classes))
+    }
+
+    fn is_just_taken_back(&self, target: IpNet) -> bool {
+        let is_recent = |row| self.now.ms_since(self.left_until(row)) < SIBLINGS_STEP_MS;
+        self.ration.is_on && self.plan.customers.row_around(target).is_some_and(is_recent)
+    }
+
+    /// Whether the watch of a warm target has to wait for [`SIBLINGS_STEP_MS`]. It then still reaches back to `since`.
+    pub(super) fn puts_watch_off(&mut self, target: IpNet, since: Time) -> bool {
+        let waits = is_wide(target) && self.is_just_taken_back(target) && self.tree.track(target).is_none();
+        if waits {
+            self.ration.taken_back.entry(target).and_modify(|it| *it = since.min(*it)).or_insert(since);
+        }
+        waits
+    }
+
+    /// Starts those watches, unless the sibling is back.
+    pub(super) fn watch_rows_taken_back(&mut self) {
+        for (row, since) in std::mem::take(&mut self.ration.taken_back) {
+            if !self.leaves(row) && !self.puts_watch_off(row, since) {
+                self.apply(row, row, since);
+            }
+        }
+    }
+
+    /// When to ask again, if a rationed replica is not to judge a target yet. A dear judgement can outlast its rest, so the alarms that
+    /// have come meanwhile go first. And one of a whole row is wasted until that row's sums are in.
+    pub(super) fn rests_until(&self, case @ Case { target, track, .. }: Case<'_>) -> Option<Time> {
+        let has_flood = !track.covered(Test::Chosen).is_empty();
+        if is_wide(target) && !has_flood && !self.has_all_sums(case) {
+            return Some(self.now.plus_ms(WAITING_MS));
+        }
+        let lag_ms = if track.cost > DEAR { self.lag_ms(self.now) } else { 0 };
+        let end = track.not_before.plus_ms(lag_ms.min(LAGGED_REST_MS[usize::from(has_flood)]));
+        (self.now < end).then_some(end)
     }
 
     /// For how long a target is not judged again, so that no one wide target takes the whole ration.

@@ -169,13 +169,70 @@ fn a_rationed_replica_gives_up_no_match_for_a_shape_that_its_flood_has_left_behi
     }
 }
 
+const ROW: &str = "10.1.0.0/16";
+
+fn rationed_under_a_carpet(until_ms: i64) -> Shard {
+    let mut shard = Shard::new(vec![row(ROW, [100, 1000, 50_000])]);
+    shard.poll_ms = Some(20);
+    ration(&mut shard, true);
+    shard.send(&hosts(ROW), Udp, 100_000, 0..until_ms);
+    shard
+}
+
+#[test]
+fn a_rationed_replica_that_lags_judges_a_row_once_its_sums_are_in_or_a_collector_has_had_its_time() {
+    for answer_ms in [1500, 60_000] {
+        let mut shard = rationed_under_a_carpet(3000);
+        (shard.stale_ms, shard.watch_ms[0]) = (1000, answer_ms);
+        shard.play_until(1500);
+        assert!(shard.detector.work() < 10_000, "{} shares", shard.detector.work());
+        assert_eq!(targets(&shard.play_until(5000)), [ROW]);
+    }
+}
+
+#[test]
+fn a_rationed_replica_reads_the_alarms_of_a_dear_judgements_time_before_it_makes_another() {
+    let mut shard = rationed_under_a_carpet(2000);
+    let proved = (0..2000).step_by(20).find(|ms| !shard.play_until(*ms).is_empty()).unwrap();
+    shard.paused = proved..proved + 9000;
+    let before = shard.detector.work();
+    shard.play_until(proved + 4000);
+    assert_eq!(shard.detector.work(), before);
+    shard.play_until(proved + 8000);
+    assert!(shard.detector.work() > before, "it waits for ever");
+}
+
+#[test]
+fn a_rationed_replica_gives_up_a_floods_totals_when_its_alarms_show_quiet_and_not_while_they_wait() {
+    let mut shard = rationed_under_a_carpet(2000);
+    shard.paused = 2000..13_000;
+    shard.play_until(12_900);
+    assert_eq!(shard.detector.whole_watch().totalled.len(), 1);
+    shard.play_until(23_000);
+    assert_eq!(shard.detector.whole_watch().totalled, []);
+}
+
+#[test]
+fn a_rationed_replica_takes_over_the_carpet_of_a_sibling_that_is_gone_and_not_of_one_that_is_judging_it() {
+    let watches_row =
+        |shard: &Shard| shard.detector.whole_watch().start.iter().any(|(it, _)| it.to_string() == ROW);
+    for is_gone in [false, true] {
+        let mut shard = rationed_under_a_carpet(2500);
+        shard.detector.set_siblings([true; 3]);
+        shard.play_until(1000);
+        shard.detector.set_siblings([false; 3]);
+        shard.play_until(2500);
+        assert!(!watches_row(&shard));
+        shard.detector.set_siblings([!is_gone; 3]);
+        assert_eq!(targets(&shard.play_until(6000)), Vec::from_iter(is_gone.then_some(ROW)));
+        assert_eq!(watches_row(&shard), is_gone);
+    }
+}
+
 #[test]
 #[should_panic = "shares in one poll"]
 fn known_issue_a_rationed_replica_judges_a_carpet_in_steps_that_hold_up_no_other_flood() {
-    let mut shard = Shard::new(vec![row("10.1.0.0/16", [100, 1000, 50_000])]);
-    shard.poll_ms = Some(20);
-    ration(&mut shard, true);
-    shard.send(&hosts("10.1.0.0/16"), Udp, 100_000, 0..1000);
+    let mut shard = rationed_under_a_carpet(1000);
     for ms in (0..1000).step_by(20) {
         let before = shard.detector.work();
         shard.play_until(ms);
