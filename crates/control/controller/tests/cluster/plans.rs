@@ -295,3 +295,20 @@ async fn a_revoked_token_changes_nothing_and_the_audit_log_outlives_every_contro
     assert_eq!(log[..3], ["operator revoke-token", "ana pause", "operator add-token"]);
     assert!(controller.peek(|ledger| ledger.is_paused()));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "although its plan took effect"]
+async fn known_issue_a_large_reload_over_slow_links_succeeds_if_its_plan_takes_effect() {
+    let cluster = Cluster::running(1).await;
+    // A connection then carries 10 Mbit/s, and these notes pack to over 8 MB.
+    cluster.world.set_conditions(Conditions { delay: Duration::from_millis(200), ..Conditions::default() });
+    sleep(Duration::from_secs(3)).await;
+    let notes = (0..1_u64 << 20).map(|nth| format!("{:x}", nth.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+    let texts = Some(PackedTexts::new("", &String::from_iter(notes)));
+    let files = Files { base: Base::Any, texts, plan: plan("bolt") };
+    let leader = &cluster.controllers[cluster.roles()[0]];
+    let failure = leader.reload(deed("reload"), files, Route::Forced).await.err();
+    sleep(Duration::from_secs(40)).await;
+    assert_plan(&cluster, 2, "bolt");
+    assert!(failure.is_none(), "{failure:?}, although its plan took effect");
+}
