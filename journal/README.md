@@ -59,6 +59,7 @@ the sketch. The files follow the data's path.
 - [Admitting watches](admission.md)
 - [Proving a storm's victims from excerpts](excerpts.md)
 - [Blocking on half of the processor time](rations.md)
+- [A rationed replica's lag made more work](lag-makes-work.md)
 - [Sharing a replica's time by cost](shares-of-time.md)
 - [Judging large targets on another thread](dossiers.md)
 - [Knowing that a window is complete, and catching up](completeness.md)

@@ -12,7 +12,7 @@ A model-run reading of 0.6.0 found 71 places where the manual, the brief and the
 | Rules that are too wide after a restart | It is open, and in the known issues. |
 | Time to block against its goal | It is open, and in the known issues. |
 | Commits that wait for a missing controller | It is open, and in the known issues. |
-| A move between shards delays a block | It is open, and in the known issues. |
+| A move between shards delays a block | The manual was [out of date](bugs/move-said-to-delay-a-weak-flood.md). |
 | A slow router gets a block late | It is open, and in the known issues. |
 | Undeclared copies count twice | It is open, and in the known issues. |
 | New matches reopen a flood | It is open, and in the known issues. |

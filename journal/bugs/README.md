@@ -462,6 +462,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A network's history was zero before its row was split](history-of-a-split-row-is-zero.md)
 - [History that spans an outage is refused while one replica stays away](history-refused-after-an-outage.md)
 - [Late data did not mark a minute superseded](late-record-marks-nothing.md)
+- [A stopped collector's resend superseded a whole minute](resend-supersedes-a-whole-minute.md)
 - [A minute was a 503 while it was being saved](minute-503-while-being-saved.md)
 - [A minute that one shard lost dropped out of every history](minute-that-one-shard-lost.md)
 - [A minute was not saved while one replica was dead and another had restarted](minute-unsaved-with-a-majority.md)
@@ -694,6 +695,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A storm on one row kept another row's flood from being judged](storm-held-up-another-row.md)
 - [A carpet on a row with many inner rows stalled every controller](inner-rows-stall-the-controllers.md)
 - [A long never-block list stalled every controller in a storm](never-block-list-stalls-a-storm.md)
+- [One carpet stalled all three rationed replicas](one-carpet-stalls-three-rationed-replicas.md)
+- [A move between shards was said to delay a weak flood](move-said-to-delay-a-weak-flood.md)
 
 ## Screens, commands and advice
 
