@@ -44,7 +44,7 @@ use floodwall_model::{Customers, Member, Plan, Role};
 pub use base::Turn;
 pub use customers::{
     Cells, Owners, RowEdits, RowKey, Synced, as_text_cell, edit_rows, idle_defaults, ignored_columns,
-    is_setting, parse_customers, rows_of, settings_of, sync_rows, write_customers,
+    is_setting, is_total, parse_customers, rows_of, settings_of, sync_rows, write_customers,
 };
 pub use download::{keeps_changes, split_download};
 pub use error::Error;

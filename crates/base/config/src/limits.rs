@@ -100,8 +100,8 @@ impl LimitTable {
         *self.0[name.subject].rate_mut(name.unit) = rate;
     }
 
-    pub(crate) fn read_hold(&mut self, text: &str) -> Result<(), String> {
-        self.2 = Some(hold::parse(text)?);
+    pub(crate) fn read_hold(&mut self, text: &str, decimal: char) -> Result<(), String> {
+        self.2 = Some(hold::parse(text, decimal)?);
         Ok(())
     }
 
@@ -191,7 +191,7 @@ impl<'de> DeserializeSeed<'de> for Entry<'_> {
         };
         let read = match self.0 {
             Key::Limit(name) => name.read(text.trim(), '.').map(|rate| self.1.set(name, rate)),
-            Key::Hold => self.1.read_hold(text.trim()),
+            Key::Hold => self.1.read_hold(text.trim(), '.'),
         };
         read.map_err(de::Error::custom)
     }

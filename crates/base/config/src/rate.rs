@@ -71,6 +71,12 @@ pub fn parse(text: &str, unit: Unit, decimal: char) -> Result<u64, String> {
     }
 }
 
+/// Reads a whole number with no unit, such as `1,800` or `90.0`.
+pub(crate) fn whole_number(text: &str, decimal: char) -> Option<i64> {
+    let (whole, fraction) = split(text, decimal, false)?;
+    ungroup(whole)?.parse().ok().filter(|_| fraction.bytes().all(|digit| digit == b'0'))
+}
+
 /// Whether a text ends in a rate such as `1.500 Mbps`, which only a known decimal mark can settle.
 pub(crate) fn needs_decimal_mark(text: &str) -> bool {
     let start = text.trim_end_matches(|c: char| !c.is_ascii_digit());

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use csv::{StringRecord, Terminator, WriterBuilder};
 
 use super::header::{Column, Header};
+use super::sync::retire_comments;
 use super::write::{as_text_cell, from_text_cell, name_cell};
 use super::{RowKey, is_filler, name_of, parse_flag};
 use crate::limits::LimitName;
-use crate::{Error, SourceFile, rate};
+use crate::{Error, SourceFile, hold, rate};
 
 /// A row's cells, by heading. Settings go by their usual names, however the file spells them.
 pub type Cells = BTreeMap<String, String>;
@@ -54,6 +55,7 @@ pub(crate) fn plain_form(heading: &str, cell: &str, decimal: char) -> String {
         Some(Column::AlertOnly | Column::Divert(None) | Column::Blackhole(None)) => {
             parse_flag(cell).map(|it| it.to_string())
         }
+        Some(Column::Hold) => hold::parse(cell, decimal).map(|seconds| seconds.to_string()),
         _ => return cell.into(),
     };
     value.unwrap_or_else(|_| cell.into())
@@ -88,6 +90,8 @@ pub(super) fn line_end(text: &str) -> &'static str {
 
 /// The file's text after the edits. It gains a column for each setting that it lacked, and is not validated.
 pub fn edit_rows(source: &SourceFile, mut edits: RowEdits) -> Result<String, Error> {
+    let retired = edits.values().any(Option::is_none).then(|| retire_comments(source)).transpose()?;
+    let source = retired.as_ref().unwrap_or(source);
     let (header, records) = Header::find(source)?;
     let mut names = header.names();
     let cells = edits.values().flatten().flatten();

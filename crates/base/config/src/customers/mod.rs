@@ -29,7 +29,7 @@ use self::key::ANY_PREFIX;
 pub use self::key::RowKey;
 pub use self::owners::Owners;
 use self::spelling::Spellings;
-pub use self::sync::{Synced, sync_rows};
+pub use self::sync::{Synced, is_total, sync_rows};
 pub use self::write::{as_text_cell, settings_of, write_customers};
 use crate::rate::{self, UNLIMITED, Unit};
 use crate::{Error, LimitTable, SourceFile, parse_network};
@@ -130,7 +130,9 @@ fn is_filler(record: &StringRecord, header: &Header) -> bool {
             Column::Remark | Column::Customer if rest.starts_with(|c: char| c.is_ascii_digit()) => {
                 !has_prefix
             }
-            // A spreadsheet shows a formula's error as `#N/A` or `#REF!`.
+            Column::Remark | Column::Customer if has_prefix && is_formula_error(record[0].trim()) => {
+                cells().nth(header.place(Column::Prefix)).is_some_and(is_struck_out)
+            }
             Column::Prefix if rest.starts_with(char::is_alphabetic) && parse_network(rest).is_err() => {
                 cells().nth(header.place(Column::Customer)).is_none_or(str::is_empty)
             }
@@ -138,6 +140,15 @@ fn is_filler(record: &StringRecord, header: &Header) -> bool {
         }
     });
     comment || is_unlisted(record, header) || cells().all(str::is_empty) || *record == header.headings
+}
+
+/// Whether a cell has the shape of a spreadsheet's `#N/A` or `#REF!`.
+fn is_formula_error(cell: &str) -> bool {
+    cell.strip_prefix('#').is_some_and(|rest| {
+        rest.trim_start_matches(['¡', '¿']).starts_with(char::is_uppercase)
+            && !rest.contains(|c: char| c.is_lowercase() || c.is_whitespace())
+            && (rest.ends_with(['!', '?']) || rest.contains('/') || rest == "NV")
+    })
 }
 
 /// Whether a cell is a prefix behind a `#`.
@@ -218,7 +229,7 @@ fn parse_line(record: &StringRecord, header: &Header, mut settings: Settings) ->
                     total[unit as usize] = Some(to);
                 }
             }),
-            Column::Hold => settings.limits.read_hold(cell),
+            Column::Hold => settings.limits.read_hold(cell, header.decimal),
             Column::Action => parse_action(cell, header.decimal).map(|to| settings.action = to),
             Column::AlertOnly => parse_flag(cell).map(|to| settings.alert_only = to),
             Column::Filter => parse_filter(cell).map(|to| settings.by_protocol = to),

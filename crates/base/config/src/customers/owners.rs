@@ -9,7 +9,7 @@ use serde::Deserialize;
 
 use super::header::{Column, DELIMITERS, MOST_TITLE_ROWS, plain};
 use super::records::records;
-use super::{ANY_PREFIX, is_struck_out, parse_name};
+use super::{ANY_PREFIX, is_formula_error, is_struck_out, parse_name};
 use crate::{Error, SourceFile, parse_network};
 
 /// What `bgpq4` calls a list that was given no name.
@@ -95,6 +95,20 @@ impl Owners {
         let missing = "no header was found; it must name the columns `prefix` and either `customer` or `tenant`, \
                        unless the file is the output of `bgpq4 -j`";
         let layout = Layout::find(source).ok_or_else(|| source.error(0, missing))?;
+        for read in [layout.owner, layout.prefix].map(|at| &layout.headings[at]) {
+            let is_alike = |it: &&str| {
+                Column::known(read).map_or(is_tenant(it), |column| Column::known(it) == Some(column))
+            };
+            let mut named = layout.headings.iter().filter(is_alike);
+            if let (Some(first), Some(second)) = (named.next(), named.next()) {
+                return Err(source.error(
+                    layout.offset,
+                    format!(
+                        "{first:?} and {second:?} head the same column; rename the one that is not to be read"
+                    ),
+                ));
+            }
+        }
         let (mut unowned, mut tenants) = (0, BTreeMap::new());
         for record in records(source, layout.delimiter) {
             let (span, record) = record?;
@@ -117,6 +131,10 @@ impl Owners {
             } else if is_title || is_comment || is_blank || prefix == ANY_PREFIX || record == layout.headings
             {
                 continue;
+            } else if is_formula_error(customer) {
+                return Err(failure(format!(
+                    "{customer:?} may be a formula's error; write ' before it if it is a name"
+                )));
             } else if !customer.is_empty() {
                 let tenant = Vec::from_iter(
                     layout
@@ -131,6 +149,9 @@ impl Owners {
                 }
                 parse_name(customer).and_then(|name| self.add(name, prefix)).map_err(failure)?;
             } else if layout.has_tenants {
+                if !prefix.is_empty() {
+                    parse_network(prefix).map_err(failure)?;
+                }
                 unowned += 1;
             } else {
                 return Err(failure("the customer is empty".into()));
@@ -149,6 +170,10 @@ impl Owners {
         self.may_be_cut = !source.text.ends_with(['\r', '\n']);
         Ok(())
     }
+}
+
+fn is_tenant(heading: &str) -> bool {
+    heading.trim().eq_ignore_ascii_case("tenant")
 }
 
 /// Some versions of NetBox show a prefix's depth with bullets.
@@ -175,7 +200,7 @@ impl Layout {
             records(source, delimiter).take(MOST_TITLE_ROWS).map_while(Result::ok).find_map(
                 |(span, headings)| {
                     let place = |column| headings.iter().position(|it| Column::known(it) == Some(column));
-                    let tenant = headings.iter().position(|it| it.trim().eq_ignore_ascii_case("tenant"));
+                    let tenant = headings.iter().position(is_tenant);
                     let (customer, prefix) = (place(Column::Customer), place(Column::Prefix)?);
                     let (owner, has_tenants) = (customer.or(tenant)?, customer.is_none());
                     let is_mark = |at: &usize| {

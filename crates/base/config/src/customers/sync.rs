@@ -3,6 +3,9 @@
 //! Afterwards each address has the owner that the list gives it. Rows change no further than that needs, since a row is
 //! also where limits are set: an operator's narrower row stays, and a customer's narrower prefix makes none. A row that its
 //! customer loses becomes a comment if it says anything, and holds again for whichever of its addresses they get back.
+//! The pieces that it leaves in force meanwhile go when it returns, unless they have been edited.
+
+mod comments;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
@@ -11,10 +14,13 @@ use std::ops::Range;
 use csv::StringRecord;
 use ipnet::IpNet;
 
+use self::comments::Mark;
+pub(super) use self::comments::retire_comments;
 use super::edit::{filled_cells, is_setting, line, line_end};
 use super::header::{Column, Header};
 use super::spelling::Spellings;
-use super::{Cells, Owners, RowEdits, RowKey, UNLISTED, edit_rows, is_unlisted, name_of};
+use super::write::name_cell;
+use super::{Cells, Owners, RowEdits, RowKey, edit_rows, name_of};
 use crate::{Error, SourceFile};
 
 #[derive(Debug)]
@@ -28,6 +34,7 @@ pub struct Synced {
 
 /// With `keeps_others`, the customers that the list does not name keep the prefixes that it gives to nobody else.
 pub fn sync_rows(source: &SourceFile, mut owners: Owners, keeps_others: bool) -> Result<Synced, Error> {
+    let source = &retire_comments(source)?;
     let file = Rows::read(source)?;
     let known = file.customers();
     let mut spellings = Spellings::of(known.iter().copied());
@@ -40,7 +47,12 @@ pub fn sync_rows(source: &SourceFile, mut owners: Owners, keeps_others: bool) ->
     let kept = Vec::from_iter(others.map(|(prefix, row)| (*prefix, row.customer.clone())));
     owners.by_prefix.extend(kept);
     for (prefix, row) in &file.live {
-        if is_listed_in_pieces(*prefix, &row.customer, &file, &owners) {
+        if is_listed_in_pieces(*prefix, &row.customer, file.holes(*prefix, &row.customer), &owners) {
+            owners.by_prefix.insert(*prefix, row.customer.clone());
+        }
+    }
+    for (prefix, row) in file.comments() {
+        if returns_in_pieces(*prefix, &row.customer, &file, &owners) {
             owners.by_prefix.insert(*prefix, row.customer.clone());
         }
     }
@@ -49,17 +61,28 @@ pub fn sync_rows(source: &SourceFile, mut owners: Owners, keeps_others: bool) ->
     changes.add_rows(&file, &owners);
     let doubt = changes.doubt(&file, &owners);
 
+    let mut edited = with_lines(source, changes.lines);
+    for mark in &changes.new_marks {
+        let gap = if edited.text.ends_with(['\r', '\n']) { "" } else { file.line_end };
+        edited.text.extend([gap, mark, file.line_end]);
+    }
+    edited.text = edit_rows(&edited, changes.edits)?;
+    let text = retire_comments(&edited)?.text;
+    let counted = changes.counts.into_iter().map(|(note, count)| format!("{note} ({count})"));
+    Ok(Synced { text, notes: owners.notes.iter().cloned().chain(counted).collect(), doubt })
+}
+
+/// A file with new text for some of its lines. An empty text removes the line.
+fn with_lines(source: &SourceFile, mut lines: Vec<(Range<usize>, String)>) -> SourceFile {
     let (mut text, mut copied) = (String::with_capacity(source.text.len()), 0);
-    changes.lines.sort_by_key(|(span, _)| span.start);
-    for (span, line) in &changes.lines {
+    lines.sort_by_key(|(span, _)| span.start);
+    for (span, line) in &lines {
         text.extend([&source.text[copied..span.start], line]);
         let line_end = ["\r\n", "\n", "\r"].into_iter().find(|end| source.text[span.end..].starts_with(end));
         copied = span.end + line_end.filter(|_| line.is_empty()).map_or(0, str::len);
     }
     text.push_str(&source.text[copied..]);
-    let text = edit_rows(&SourceFile { path: source.path.clone(), text }, changes.edits)?;
-    let counted = changes.counts.into_iter().map(|(note, count)| format!("{note} ({count})"));
-    Ok(Synced { text, notes: owners.notes.iter().cloned().chain(counted).collect(), doubt })
+    SourceFile { path: source.path.clone(), text }
 }
 
 struct Row {
@@ -74,6 +97,8 @@ struct Rows {
     live: BTreeMap<IpNet, Row>,
     /// Those that have been made comments.
     unlisted: BTreeMap<IpNet, Vec<Row>>,
+    /// The comments that name the rows which a sync cut from wider ones, in order of prefix and customer.
+    piece_marks: Vec<(IpNet, Row)>,
     /// The customers that have a `*` row.
     with_defaults: BTreeSet<String>,
     line_end: &'static str,
@@ -84,31 +109,29 @@ impl Rows {
         let (header, records) = Header::find(source)?;
         let (mut live, mut unlisted, mut with_defaults) =
             (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        let mut piece_marks = Vec::new();
         for record in records {
             let (span, mut record) = record?;
-            let is_unlisted = record[0].starts_with(UNLISTED) || is_unlisted(&record, &header);
-            if is_unlisted {
-                record = record
-                    .iter()
-                    .map(|cell| cell.trim_start().strip_prefix(UNLISTED).map_or(cell, str::trim_start))
-                    .collect();
-            }
-            match RowKey::of(&record, &header).zip(name_of(&record, &header)) {
-                Some((RowKey::Prefix(prefix), customer)) if is_unlisted => {
-                    unlisted.entry(prefix).or_default().push(Row { customer, span, record })
-                }
-                Some((RowKey::Prefix(prefix), customer)) => {
-                    _ = live.insert(prefix, Row { customer, span, record })
-                }
-                Some((RowKey::Defaults(_), customer)) => _ = with_defaults.insert(customer),
-                None => {}
+            let mark = Mark::take(&mut record, &header);
+            let Some((key, customer)) = RowKey::of(&record, &header).zip(name_of(&record, &header)) else {
+                continue;
+            };
+            let row = Row { customer, span, record };
+            match (key.prefix(), mark) {
+                (None, _) => _ = with_defaults.insert(row.customer),
+                (Some(prefix), None) => _ = live.insert(prefix, row),
+                (Some(prefix), Some(Mark::Lost)) => unlisted.entry(prefix).or_default().push(row),
+                (Some(prefix), Some(Mark::Piece)) => piece_marks.push((prefix, row)),
+                (_, Some(Mark::Replaced)) => {}
             }
         }
+        piece_marks.sort_by(|a, b| (a.0, &a.1.customer).cmp(&(b.0, &b.1.customer)));
         Ok(Self {
             headings: header.names(),
             header,
             live,
             unlisted,
+            piece_marks,
             with_defaults,
             line_end: line_end(&source.text),
         })
@@ -145,10 +168,36 @@ impl Rows {
         cells.any(|(heading, _)| is_setting(&heading) && !is_total(&heading))
     }
 
-    /// Whether its customer's latest comment on a row's prefix says the same as the row.
-    fn has_comment(&self, prefix: IpNet, row: &Row) -> bool {
-        let latest = self.unlisted.get(&prefix).into_iter().flatten().rfind(|it| it.customer == row.customer);
-        latest.is_some_and(|it| self.cells(it) == self.cells(row))
+    /// The rows that have been made comments, with the latest first of those on one prefix.
+    fn comments(&self) -> impl Iterator<Item = (&IpNet, &Row)> {
+        self.unlisted.iter().flat_map(|(prefix, rows)| rows.iter().rev().map(move |row| (prefix, row)))
+    }
+
+    /// Other customers' rows inside a prefix.
+    fn holes(&self, prefix: IpNet, customer: &str) -> impl Iterator<Item = IpNet> {
+        inside(&self.live, prefix)
+            .filter(move |(at, it)| **at != prefix && it.customer != customer)
+            .map(|(at, _)| *at)
+    }
+
+    /// Whose a listed prefix was. If no row held all of it, that is told by the widest one around a row in it.
+    fn former_owner(&self, listed: IpNet, row: IpNet) -> Option<&String> {
+        let widest = || around(row).filter_map(|net| self.live.get(&net)).last();
+        holding(&self.live, listed).map(|(_, it)| it).or_else(widest).map(|it| &it.customer)
+    }
+
+    /// Whether a sync cut a row from a wider one, and the two still say the same.
+    fn is_piece(&self, prefix: IpNet, row: &Row) -> bool {
+        let wider = || self.own_rows(&row.customer, prefix.supernet()?).next();
+        self.piece_marks
+            .binary_search_by_key(&(prefix, &row.customer), |(at, it)| (*at, &it.customer))
+            .is_ok()
+            && wider().is_some_and(|wider| self.cells_for_piece(wider) == self.cells(row))
+    }
+
+    fn cells_for_piece(&self, wider: &Row) -> Cells {
+        let cells = self.cells(wider).into_iter().filter(|(heading, _)| !is_total(heading));
+        cells.map(|(heading, cell)| (heading, cell.replace(char::is_control, " "))).collect()
     }
 
     /// A row's settings and notes.
@@ -158,14 +207,13 @@ impl Rows {
             .collect()
     }
 
-    /// The mark goes on the first cell, and on the prefix too unless the first is the customer.
-    fn as_comment(&self, row: &Row) -> String {
-        let also =
-            if self.header.columns[0] == Column::Customer { 0 } else { self.header.place(Column::Prefix) };
-        let mark = |(place, cell)| {
-            if place == 0 || place == also { format!("{UNLISTED} {cell}") } else { String::from(cell) }
-        };
-        line(&self.header, &Vec::from_iter(row.record.iter().enumerate().map(mark)))
+    fn piece_mark(&self, customer: &str, prefix: IpNet) -> String {
+        let cells = self.header.columns.iter().map(|column| match column {
+            Column::Customer => name_cell(customer),
+            Column::Prefix => prefix.to_string(),
+            _ => String::new(),
+        });
+        Mark::Piece.put_on(&cells.collect(), &self.header)
     }
 }
 
@@ -181,21 +229,45 @@ fn holding<T>(all: &BTreeMap<IpNet, T>, prefix: IpNet) -> Option<(&IpNet, &T)> {
 
 /// Whether narrower prefixes fill a row, and give its customer all of it but other customers' rows. The row then stays, with
 /// its limits for the whole and its rules.
-fn is_listed_in_pieces(row: IpNet, customer: &str, file: &Rows, owners: &Owners) -> bool {
+fn is_listed_in_pieces(
+    row: IpNet,
+    customer: &str,
+    holes: impl Iterator<Item = IpNet>,
+    owners: &Owners,
+) -> bool {
     let pieces = || inside(&owners.by_prefix, row);
     let own = || pieces().filter(|(_, owner)| *owner == customer).map(|(prefix, _)| *prefix);
-    let holes = inside(&file.live, row).filter(|(_, it)| it.customer != customer).map(|(prefix, _)| *prefix);
     !owners.by_prefix.contains_key(&row)
         && own().next().is_some()
         && IpNet::aggregate(&pieces().map(|(prefix, _)| *prefix).collect()) == [row]
         && IpNet::aggregate(&own().chain(holes).collect()) == [row]
 }
 
+/// The same for a row that is a comment. One that was split because a part changed hands stays so, until its customer gets
+/// something back or the list fills a gap in it.
+fn returns_in_pieces(row: IpNet, customer: &str, file: &Rows, owners: &Owners) -> bool {
+    let pieces = || inside(&owners.by_prefix, row);
+    let moved = || {
+        pieces().filter(|(at, owner)| holding(&file.live, **at).is_none_or(|(_, it)| it.customer != **owner))
+    };
+    let fills_a_gap =
+        moved().any(|(piece, _)| holding(&file.live, *piece).is_none_or(|(at, _)| !row.contains(at)));
+    let gains = moved().any(|(_, owner)| owner == customer);
+    let holes = file.holes(row, customer).filter(|_| gains);
+    is_listed_in_pieces(
+        row,
+        customer,
+        holes.chain(pieces().map(|(at, _)| *at).filter(|_| fills_a_gap)),
+        owners,
+    )
+}
+
 fn inside<T>(all: &BTreeMap<IpNet, T>, outer: IpNet) -> impl Iterator<Item = (&IpNet, &T)> {
     all.range(outer..).take_while(move |(prefix, _)| outer.contains(*prefix))
 }
 
-fn is_total(heading: &str) -> bool {
+/// Whether a heading is that of a limit for all of a customer's rows together.
+pub fn is_total(heading: &str) -> bool {
     matches!(Column::known(heading), Some(Column::Limit(name)) if name.of_total().is_some())
 }
 
@@ -209,6 +281,8 @@ struct Changes<'a> {
     /// The new text of each row that goes or returns.
     lines: Vec<(Range<usize>, String)>,
     gone: BTreeSet<IpNet>,
+    /// A comment for each new piece.
+    new_marks: Vec<String>,
     /// Each row that a customer loses, and the one that gains it.
     losses: Vec<(&'a str, IpNet, Option<&'a str>)>,
     /// How many rows each note is about.
@@ -223,23 +297,30 @@ impl<'a> Changes<'a> {
     /// A row changes hands if the listed prefix that holds it does, unless its new owner has settings of their own there.
     fn review(&mut self, prefix: IpNet, row: &'a Row, file: &Rows, owners: &'a Owners) {
         let listed = holding(&owners.by_prefix, prefix);
-        if listed.is_some_and(|(_, owner)| *owner == row.customer) {
+        let is_theirs =
+            |net| holding(&owners.by_prefix, net).is_some_and(|(_, owner)| *owner == row.customer);
+        let is_piece = file.is_piece(prefix, row);
+        if is_theirs(prefix) {
+            if is_piece && prefix.supernet().is_some_and(is_theirs) {
+                self.gone.insert(prefix);
+                self.lines.push((row.span.clone(), String::new()));
+            }
             return;
         }
-        let heir =
-            listed.filter(|(around, _)| file.live.get(around).is_some_and(|it| it.customer == row.customer));
+        let heir = listed.filter(|(around, _)| file.former_owner(**around, prefix) == Some(&row.customer));
         let cells = file.cells(row);
         self.losses.push((&row.customer, prefix, heir.map(|(_, owner)| &**owner)));
         for (heading, total) in cells.iter().filter(|(heading, _)| is_total(heading)) {
             let defaults = self.edits.entry(RowKey::Defaults(row.customer.clone())).or_default();
             defaults.get_or_insert_default().insert(heading.clone(), total.clone());
         }
-        // Inside a row with settings, even an empty one says something.
-        let comment = file.has_written(&row.customer, prefix).then(|| file.as_comment(row));
+        // Even an empty row says something inside one with settings, or if it leaves pieces: its limits are for all of them.
+        let is_split = || inside(&owners.by_prefix, prefix).any(|(_, owner)| *owner == row.customer);
+        let comment = (!is_piece && (file.has_written(&row.customer, prefix) || is_split()))
+            .then(|| Mark::Lost.put_on(&row.record, &file.header));
         if comment.is_some() {
             self.count("rows that a customer loses stay in the customer file as comments, with their settings and notes");
         }
-        let comment = comment.filter(|_| !file.has_comment(prefix, row));
         if let Some((_, owner)) = heir.filter(|(_, owner)| !file.has_settings(owner, prefix)) {
             let live = line(&file.header, &Vec::from_iter(row.record.iter().map(String::from)));
             self.lines.extend(comment.map(|comment| (row.span.clone(), comment + file.line_end + &live)));
@@ -261,9 +342,7 @@ impl<'a> Changes<'a> {
     fn add_rows(&mut self, file: &Rows, owners: &Owners) {
         let owner_of = |prefix| holding(&owners.by_prefix, prefix).map(|(_, owner)| owner);
         let mut present = BTreeSet::from_iter(file.live.keys().filter(|it| !self.gone.contains(it)));
-        for (prefix, row) in
-            file.unlisted.iter().flat_map(|(prefix, rows)| rows.iter().rev().map(move |row| (prefix, row)))
-        {
+        for (prefix, row) in file.comments() {
             if owner_of(*prefix) == Some(&row.customer) && present.insert(prefix) {
                 // Its customer's total went to the `*` row, and may have changed since.
                 let cells = file
@@ -280,10 +359,9 @@ impl<'a> Changes<'a> {
                 self.count("prefixes inside another of the same customer's need no row");
                 continue;
             }
-            let inherited = file.own_rows(owner, *prefix).take(1).flat_map(|row| file.cells(row));
-            let cells = inherited
-                .filter(|(heading, _)| !is_total(heading))
-                .map(|(heading, cell)| (heading, cell.replace(char::is_control, " ")));
+            let wider = file.own_rows(owner, *prefix).next();
+            self.new_marks.extend(wider.map(|_| file.piece_mark(owner, *prefix)));
+            let cells = wider.into_iter().flat_map(|row| file.cells_for_piece(row));
             self.edits
                 .insert((*prefix).into(), Some(cells.chain([("customer".into(), owner.clone())]).collect()));
         }

@@ -229,11 +229,28 @@ fn a_row_whose_prefix_is_a_formulas_error_is_refused() {
     for error in ["#N/A", "#REF!", "#VALUE!", "#NAME?"] {
         let text = format!("prefix,customer,host_pps\n10.0.0.0/8,acme,1M\n{error},bolt,200k\n");
         assert!(read(&text).unwrap_err().to_string().contains("line 3"), "{error}");
+        for (headings, note) in [("customer,prefix", ""), ("note,customer,prefix", "#REF!,")] {
+            let text =
+                format!("{headings}\n{}acme,10.0.0.0/8\n{note}{error},{error}\n", note.replace('#', ""));
+            assert!(read(&text).unwrap_err().contains("line 3"), "{text}");
+        }
     }
+    read("customer,prefix\n#customer,#prefix\n#old,#11.0.0.0/8\n# gone,#REF!\nacme,10.0.0.0/8\n").unwrap();
     assert_eq!(
         read("prefix,customer\n#a remark\n#11.0.0.0/8,old\n10.0.0.0/8,acme\n").unwrap().rows().len(),
         1
     );
+}
+
+#[test]
+fn a_hold_is_read_as_a_spreadsheet_writes_numbers() {
+    let hold = |text: &str| read(text).ok().map(|it| it.rows()[0].limits.hold_s().unwrap());
+    for (cell, seconds) in
+        [("\"1,800\"", Some(1800)), ("90.0", Some(90)), ("90.5", None), ("1.800", None), ("2k", None)]
+    {
+        assert_eq!(hold(&format!("customer,prefix,hold\na,::1,{cell}\n")), seconds, "{cell}");
+    }
+    assert_eq!(hold("customer;prefix;hold\na;::1;1.800\n"), Some(1800));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use floodwall_model::{Customers, Threshold};
 use ipnet::IpNet;
 use rand::prelude::*;
 
-use super::tests::{source, sync_with};
+use super::tests::{edit, source, sync_with};
 use crate::{LimitTable, parse_customers};
 
 const NAMES: [&str; 3] = ["Acme Ltd", "bolt", "cora"];
@@ -82,6 +82,101 @@ fn whoever_has_an_address_again_has_their_own_settings_there_and_nobody_elses_bl
                     assert_eq!(row.limits.host, own.limits.host, "{host}, {story}\n{file}");
                 }
             }
+        }
+    }
+}
+
+fn sync_to(file: &str, owners: &[(IpNet, String)]) -> String {
+    let rows = String::from_iter(owners.iter().map(|(prefix, name)| format!("{name},{prefix}\n")));
+    sync_with(file, &format!("customer,prefix\ndune,10.9.0.0/16\n{rows}"), false).text
+}
+
+/// A list that gives each address the owner that a file does, in pieces of any size.
+fn in_pieces(rng: &mut StdRng, file: &Customers, prefix: IpNet) -> Vec<(IpNet, String)> {
+    let owner = |net| file.row_around(net).map(|row| row.customer.clone());
+    let first = owner(prefix.addr().into());
+    let has_one_owner = prefix.subnets(32).unwrap().all(|host| owner(host) == first);
+    match prefix.subnets(prefix.prefix_len() + 1) {
+        Ok(halves) if !has_one_owner || rng.random_bool(0.5) => {
+            halves.flat_map(|half| in_pieces(rng, file, half)).collect()
+        }
+        _ => Vec::from_iter(first.map(|name| (prefix, name))),
+    }
+}
+
+/// A file, and a list in pieces that leaves it as it is.
+fn settled(rng: &mut StdRng) -> (String, Vec<(IpNet, String)>) {
+    let file = first_file(rng);
+    let list = in_pieces(rng, &read(&file), "10.0.0.0/28".parse().unwrap());
+    (sync_to(&file, &list), list)
+}
+
+#[test]
+fn after_short_lists_a_whole_one_puts_each_address_back_in_its_row_with_limits() {
+    for seed in 0..150 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (first, whole) = settled(rng);
+        let mut file = first.clone();
+        for _ in 0..3 {
+            let mut short = in_pieces(rng, &read(&first), "10.0.0.0/28".parse().unwrap());
+            short.retain(|_| rng.random_bool(0.7));
+            file = sync_to(&file, &short);
+        }
+        file = sync_to(&file, &whole);
+        let (before, now) = (read(&first), read(&file));
+        for host in (0..16).map(|last| IpNet::from(IpAddr::from([10, 0, 0, last]))) {
+            if let Some(row) = before.row_around(host).filter(|it| it.limits.host.pps < 10_000) {
+                assert!(now.row_around(host) == Some(row), "seed {seed}, {host}\n{first}\n{file}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_row_keeps_its_limit_when_a_new_customer_gets_any_part_of_the_row_around_it() {
+    for seed in 0..150 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let file = first_file(rng);
+        let part: IpNet = format!("10.0.0.{}", PREFIXES.choose(rng).unwrap()).parse().unwrap();
+        let before = read(&file);
+        let Some(loser) = before.row_around(part) else { continue };
+        let (moved, kept): (Vec<_>, Vec<_>) =
+            before.rows().iter().partition(|it| it.customer == loser.customer && part.contains(&it.prefix));
+        let listed = kept.iter().map(|it| (it.prefix, it.customer.clone()));
+        let now = read(&sync_to(&file, &Vec::from_iter(listed.chain([(part, "heir".into())]))));
+        let is_in_a_kept_row =
+            |row| kept.iter().any(|it| part.contains(&it.prefix) && it.prefix.contains(row));
+        for old in moved.iter().filter(|it| !is_in_a_kept_row(&it.prefix)) {
+            let new = now.row_around(old.prefix).unwrap();
+            assert_eq!((&*new.customer, new.limits.host), ("heir", old.limits.host), "seed {seed}\n{file}");
+        }
+    }
+}
+
+#[test]
+fn no_sync_undoes_what_an_operator_did_to_a_row_that_the_list_does_not_name() {
+    for seed in 0..150 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut file = first_file(rng);
+        for _ in 0..4 {
+            file = sync_to(&file, &Vec::from_iter(some_owners(rng).iter().map(|it| (it.0, it.1.into()))));
+            let name = *NAMES.choose(rng).unwrap();
+            let prefix = format!("10.0.0.{}", PREFIXES[1..].choose(rng).unwrap());
+            let list = [("10.0.0.0/28".parse().unwrap(), name.into())];
+            let limit = |file: &str| {
+                read(file)
+                    .rows()
+                    .iter()
+                    .find(|it| it.prefix.to_string() == prefix)
+                    .map(|it| it.limits.host.pps)
+            };
+            file = edit(&file, &prefix, &[("customer", name), ("host_pps", "2M")]);
+            if rng.random_bool(0.5) {
+                file = sync_to(&file, &list);
+                assert_eq!(limit(&file), Some(2_000_000), "seed {seed}\n{file}");
+            }
+            file = sync_to(&edit(&file, &prefix, &[]), &list);
+            assert_eq!(limit(&file), None, "seed {seed}, {prefix}\n{file}");
         }
     }
 }

@@ -41,7 +41,7 @@ fn a_row_that_is_split_around_another_customers_stays_unless_it_loses_an_address
     let list = "bolt,10.1.0.0/24\nbolt,10.1.1.0/24\nbolt,10.1.2.0/24\nacme,10.1.3.0/24\n";
     assert_eq!(sync(file, list).text, file);
     for changed in [list.replace("bolt,10.1.2", "acme,10.1.2"), list.replace("3.0/24", "3.0/25")] {
-        assert!(!sync(file, &changed).text.contains("/22"), "{changed}");
+        assert!(!prefixes(&sync(file, &changed).text).concat().contains("/22"), "{changed}");
     }
 }
 
@@ -153,6 +153,11 @@ fn a_faulty_list_is_refused_with_its_cause() {
         ("customer,prefix\na,10.0.0.0/8\nb,0.0.0.0/0\n", "line 3: 0.0.0.0/0 is a default route"),
         ("customer,prefix,note\na,10.0.0.0/8,\"x\nb,11.0.0.0/8,\n", "line 2: a quote is left open"),
         ("{ \"a\": [\n{ \"prefix\": \"10.0.0.0\\/8\" },\n", "not the whole output"),
+        ("Customer #,Customer,Prefix\n7,a,10.0.0.0/8\n", "line 1: \"Customer #\" and \"Customer\""),
+        ("tenant,prefix,Prefix\na,10.0.0.0/8,::1\n", "line 1: \"prefix\" and \"Prefix\""),
+        ("Tenant #,Tenant,prefix\n7,#N/A,10.0.0.0/8\n", "line 2: \"#N/A\" may be a formula's error"),
+        ("customer,prefix\na,10.0.0.0/8\n#N/A,11.0.0.0/8\n", "line 3: \"#N/A\" may be a formula's error"),
+        ("Prefix,Tenant\n10.0.0.0/8,a\n11.0.0.0/8;b\n", "line 3: \"11.0.0.0/8;b\""),
         ("{ \"NN\": [{ \"prefix\": \"10.0.0.0\\/8\" }] }", "with -l"),
     ] {
         let error = Owners::parse(&source(text)).unwrap_err().to_string();
@@ -240,10 +245,56 @@ fn only_a_setting_of_the_new_owners_overrides_the_limit_of_a_row_that_changes_ha
 }
 
 #[test]
-fn a_row_with_only_a_note_leaves_one_comment_for_each_owner_however_often_it_changes_hands() {
+fn a_row_with_only_a_note_leaves_one_comment_for_each_former_owner_however_often_it_changes_hands() {
     let mut file = String::from("customer,prefix,Notes\na,10.0.0.0/16,circuit 4\n");
     for owner in ["b", "a", "b", "a"] {
         file = sync(&file, &format!("{owner},10.0.0.0/16\n")).text;
     }
-    assert_eq!((file.matches("# unlisted").count(), file.matches("circuit 4").count()), (2, 3), "{file}");
+    assert_eq!((file.matches("# unlisted").count(), file.matches("circuit 4").count()), (1, 2), "{file}");
+}
+
+/// As `customer set` does, or with no cells, `customer remove`.
+pub(super) fn edit(file: &str, prefix: &str, cells: &[(&str, &str)]) -> String {
+    let cells = Cells::from_iter(cells.iter().map(|(name, cell)| (name.to_string(), cell.to_string())));
+    let edit = (RowKey::Prefix(prefix.parse().unwrap()), Some(cells).filter(|it| !it.is_empty()));
+    edit_rows(&source(file), [edit].into()).unwrap()
+}
+
+fn prefixes(file: &str) -> Vec<String> {
+    let customers = parse_customers(&source(file), &LimitTable::default()).unwrap();
+    customers.rows().iter().map(|row| row.prefix.to_string()).collect()
+}
+
+#[test]
+fn a_row_that_was_put_back_and_then_removed_does_not_return_but_one_that_was_not_put_back_does() {
+    let file = "customer,prefix,host_pps\na,10.0.0.0/16,9k\na,10.0.0.53/32,1k\na,10.0.0.54/32,7M\nb,::1\n";
+    let (short, whole) = ("b,::1\n", "b,::1\na,10.0.0.0/16\n");
+    let back = sync(file, short).text + "a,10.0.0.0/16,9k\na,10.0.0.53/32,2M\n";
+    let by_hand = sync(&back, whole).text.replace("a,10.0.0.53/32,2M\n", "");
+    for removed in [edit(&back, "10.0.0.53/32", &[]), by_hand] {
+        let text = sync(&removed, whole).text;
+        assert_eq!(prefixes(&text), ["10.0.0.0/16", "10.0.0.54/32", "::1/128"], "{text}");
+        assert!(text.contains("a,10.0.0.53/32,1k"), "{text}");
+    }
+}
+
+#[test]
+fn rows_inside_a_part_or_a_wider_prefix_that_changes_hands_keep_their_limits() {
+    let file = "customer,prefix,host_pps,blackhole\na,10.0.0.0/16,,\na,10.0.0.53/32,2M,yes\n";
+    for list in ["b,10.0.0.0/17\na,10.0.128.0/17\n", "a,10.0.0.0/16\nb,10.0.0.0/24\n", "b,10.0.0.0/15\n"] {
+        let text = sync(file, list).text;
+        assert!(text.contains("\nb,10.0.0.53/32,2M,\n"), "{text}");
+    }
+}
+
+#[test]
+fn a_row_that_a_short_list_split_is_whole_again_but_for_the_operators_rows() {
+    let list = |count| String::from_iter((0..count).map(|it| format!("a,10.0.{it}.0/24\n")));
+    for limit in ["200k", ""] {
+        let file = format!("customer,prefix,prefix_pps\na,10.0.0.0/22,{limit}\n");
+        assert_eq!(sync(&sync(&file, &list(3)).text, &list(4)).text, file);
+        let split = sync(&format!("{file}a,10.0.0.0/24,{limit}\n"), &list(3)).text;
+        let text = sync(&edit(&split, "10.0.1.0/24", &[("prefix_pps", "5M")]), &list(4)).text;
+        assert_eq!(prefixes(&text), ["10.0.0.0/22", "10.0.0.0/24", "10.0.1.0/24"], "{text}");
+    }
 }
