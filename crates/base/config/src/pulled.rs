@@ -4,22 +4,25 @@
 //! would borrow it. So the folder notes what each plan that it pulls has changed. A copy from before such a plan lacks
 //! those changes and all later ones, which an edit does not, unless it takes them back on purpose.
 
+mod former;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use self::former::Former;
 use crate::customers::{cells_by_prefix, plain_form};
 use crate::replace::{PUBLIC, replace_file};
 use crate::{Cells, Config, Error, SourceFile};
 
 const MOST_PULLS: usize = 100;
-/// Of a larger pull, this many changes are as telling as all.
+/// Of a larger pull, this many changes are kept, spread evenly over it.
 const MOST_CHANGES: usize = 100;
-const MOST_OWN_CHANGES: usize = 1000;
 /// The name of a cell that every row has, which stands for the row as a whole.
 const ROW: &str = "";
+const LISTED: &str = "listed";
 
 /// What a file says, whatever its layout: a customer file's rows by prefix, or a configuration's nodes and tables.
 type Rows = BTreeMap<String, Cells>;
@@ -31,8 +34,11 @@ pub(crate) struct Pulled {
     pub(crate) last: Option<String>,
     config: Vec<Vec<Change>>,
     customers: Vec<Vec<Change>>,
-    /// The folder's own changes to either. An edit may take these back.
+    /// What the cells of either have held before, whoever changed them.
     #[serde(default)]
+    former: Former,
+    /// The folder's own changes, where release 0.6.0 noted them.
+    #[serde(default, skip_serializing)]
     own: Vec<Change>,
 }
 
@@ -63,30 +69,39 @@ impl Kind {
             Self::Config => config_rows(source.toml().ok()?),
             Self::Customers => cells_by_prefix(&source).ok()?,
         };
-        rows.values_mut().for_each(|cells| drop(cells.insert(ROW.into(), "listed".into())));
+        rows.values_mut().for_each(|cells| drop(cells.insert(ROW.into(), LISTED.into())));
         Some(rows)
     }
 
-    fn changes(self, old: &str, new: &str) -> Vec<Change> {
+    /// Adds to `former` each value that goes, also with its row.
+    fn changes(self, old: &str, new: &str, former: &mut Former) -> Vec<Change> {
         let rows = (old != new).then(|| self.rows(old).zip(self.rows(new)));
         let Some((old, new)) = rows.flatten() else { return Vec::new() };
-        let mut changes = Vec::new();
+        let (mut changes, mut gone) = (Vec::new(), Vec::new());
         for row in BTreeSet::from_iter(old.keys().chain(new.keys())) {
             let cells = [&old, &new].into_iter().filter_map(|rows| rows.get(row)).flat_map(Cells::keys);
-            changes.extend(BTreeSet::from_iter(cells).into_iter().filter_map(|cell| {
-                let (before, after) =
-                    (value(&old, row, cell)?.to_owned(), value(&new, row, cell)?.to_owned());
-                (before != after).then(|| Change {
-                    row: row.clone(),
-                    cell: cell.clone(),
-                    before,
-                    after,
-                    is_return: false,
-                })
-            }));
+            for cell in BTreeSet::from_iter(cells) {
+                let after = value(&new, row, cell);
+                let Some(before) = value(&old, row, cell).filter(|it| Some(*it) != after) else { continue };
+                gone.push([row, cell, before]);
+                changes.extend(after.map(|after| [row, cell, before, after]));
+            }
         }
-        changes.truncate(MOST_CHANGES);
-        changes
+        let kept = changes.iter().step_by(changes.len().div_ceil(MOST_CHANGES).max(1));
+        let kept = Vec::from_iter(kept.map(|&[row, cell, before, after]| {
+            // Any cell may have been empty in a row that was once removed.
+            let was_empty = after.is_empty() && cell != ROW && former.has([row, ROW, LISTED]);
+            let is_return = was_empty || former.has([row, cell, after]);
+            Change {
+                row: row.into(),
+                cell: cell.into(),
+                before: before.into(),
+                after: after.into(),
+                is_return,
+            }
+        }));
+        former.extend(gone);
+        kept
     }
 }
 
@@ -98,6 +113,9 @@ impl Pulled {
         for Change { cell, before, after, .. } in pulled.customers.iter_mut().flatten() {
             [*before, *after] = [&*before, &*after].map(|text| plain_form(cell, text, '.'));
         }
+        // Nor did they keep former values apart.
+        let changes = pulled.config.iter().chain(&pulled.customers).flatten().chain(&pulled.own);
+        pulled.former.extend(changes.map(|it| [&*it.row, &it.cell, &it.before]));
         pulled
     }
 
@@ -108,17 +126,12 @@ impl Pulled {
 
     /// Notes an edit of the folder's own that came into force.
     pub(crate) fn note_own(&mut self, kind: Kind, old: &str, new: &str) {
-        self.own.extend(kind.changes(old, new));
-        self.own.drain(..self.own.len().saturating_sub(MOST_OWN_CHANGES));
+        kind.changes(old, new, &mut self.former);
     }
 
     /// Notes that a pull takes a file from one plan's text to the next one's.
     pub(crate) fn note(&mut self, kind: Kind, old: &str, new: &str) {
-        let mut changes = kind.changes(old, new);
-        for new in &mut changes {
-            let had_it = |it: &Change| (&it.row, &it.cell, &it.before) == (&new.row, &new.cell, &new.after);
-            new.is_return = self.own.iter().any(had_it) || self.pulls(kind).iter().flatten().any(had_it);
-        }
+        let changes = kind.changes(old, new, &mut self.former);
         let pulls = self.pulls(kind);
         if !changes.is_empty() && pulls.last() != Some(&changes) {
             pulls.push(changes);
@@ -232,9 +245,7 @@ fn config_rows(mut file: toml::Table) -> Rows {
         let mut cells = Cells::new();
         for (key, value) in table.as_table().into_iter().flatten() {
             match value.as_array() {
-                Some(list) => {
-                    cells.extend(list.iter().map(|item| (format!("{key} {item}"), "listed".into())))
-                }
+                Some(list) => cells.extend(list.iter().map(|item| (format!("{key} {item}"), LISTED.into()))),
                 None => drop(cells.insert(key.clone(), value.to_string())),
             }
         }
@@ -260,6 +271,7 @@ mod tests {
         for pair in versions.windows(2) {
             pulled.note(Kind::Customers, &file(pair[0]), &file(pair[1]));
             come_into_force(&mut pulled, pair[1]);
+            pulled = toml::from_str(&toml::to_string(&pulled).unwrap()).unwrap();
         }
         pulled
     }
@@ -321,6 +333,29 @@ mod tests {
         pulled.note(Kind::Customers, &file(high), &file(low));
         come_into_force(&mut pulled, low);
         assert!(pulled.missed_by(Kind::Customers, &file(old)).is_some(), "the copy lacks b");
+    }
+
+    #[test]
+    fn taking_back_either_end_of_a_large_pull_does_not_vouch_for_an_older_copy() {
+        let with = |new: std::ops::Range<u32>| {
+            new.fold("a,::1".to_owned(), |rows, it| format!("{rows} b,10.0.1.{it}"))
+        };
+        for left in [100..249, 200..250] {
+            let mut is_older = after_pulls(&["a,::1", &with(100..250), &with(left.clone())]);
+            assert!(is_older("a,::1,5k"));
+            assert!(!is_older(&with(left.start + 2..left.end)));
+        }
+    }
+
+    #[test]
+    fn a_row_that_is_added_again_and_given_its_former_cell_does_not_vouch_for_an_older_copy() {
+        for (former, between) in [("5k", ""), ("", "5k")] {
+            let with = |cell| format!("a,::1 c,::3 b,::2,{cell}");
+            let old = format!("a,::1 b,::2,{former}");
+            let mut is_older =
+                after_pulls(&[&old, &with(former), "a,::1 c,::3", &with(between), &with(former)]);
+            assert!(is_older(&old) && !is_older(&with(former)) && !is_older(&with("7k")));
+        }
     }
 
     #[test]
