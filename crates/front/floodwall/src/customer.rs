@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use floodwall_api::routes::plans::Plans;
 use floodwall_api::routes::plans::customer::Customer;
-use floodwall_config::{Config, RowKey};
+use floodwall_config::{Config, RowKey, is_total};
 use ureq::http::Method;
 
 use crate::client::{Client, Cluster, Route};
@@ -81,6 +81,19 @@ pub(crate) fn run(Args { cluster, action }: Args) -> Result<()> {
         Action::Remove { prefix: Some(prefix), .. } => {
             let removed = place(&customer, prefix).map(|at| customer.rows.remove(at));
             ensure!(removed.is_some(), Exit::NotFound(format!("{name:?} has no row for {prefix}")));
+            // A total is for the other rows too, so it moves to the `*` row unless one of them gives it.
+            for (heading, total) in removed.into_iter().flatten().filter(|(heading, _)| is_total(heading)) {
+                if prefix == "*"
+                    || customer.rows.is_empty()
+                    || customer.rows.iter().any(|row| row.contains_key(&heading))
+                {
+                    continue;
+                }
+                match place(&customer, &"*".into()) {
+                    Some(at) => _ = customer.rows[at].insert(heading, total),
+                    None => customer.rows.push([("prefix".into(), "*".into()), (heading, total)].into()),
+                }
+            }
         }
         Action::Remove { prefix: None, .. } => customer.rows.clear(),
     }
