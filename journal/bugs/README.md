@@ -634,6 +634,13 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [`customer set` acknowledged an emptied cell and ignored it](emptied-cell-is-ignored.md)
 - [A sync that was overtaken never started again](overtaken-sync-never-started-again.md)
 - [A note made `sync` drop a limit](a-note-made-sync-drop-a-limit.md)
+- [`customer remove` of one row removed the customer's total](removed-row-took-the-total.md)
+- [An older copy undid a large sync](older-copy-passed-after-a-large-sync.md)
+- [A `hold` of `1,800` was refused](hold-refused-as-a-spreadsheet-writes-it.md)
+- [A spreadsheet's list was misread and not refused](spreadsheets-list-misread.md)
+- [One short list split a row for good](short-list-split-a-row-for-good.md)
+- [Rows lost their limits when part of the row around them changed hands](part-of-a-row-lost-inner-limits.md)
+- [`sync` brought back a row that an operator had removed](sync-revived-a-removed-row.md)
 - [A repeated request got an answer that was never true](repeat-got-an-answer-that-was-never-true.md)
 - [An edit that a start passed over was not reported](passed-over-edit-was-not-reported.md)
 - [A second download undid the first](second-download-undid-the-first.md)
@@ -726,6 +733,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A block undid a withdrawal, or lost an order](block-undid-a-withdrawal.md)
 - [A drain hid half of a router's traffic](drain-hid-half-a-router.md)
 - [`suggest` learned from floods that had no record](suggest-learned-unrecorded-floods.md)
+- [`suggest` learned a flood once its victim had a row of its own](suggest-learned-a-carved-rows-flood.md)
 - [A later order erased a drop](later-order-erased-a-drop.md)
 - [A drain trusted a collector that could not read the router](drain-trusted-a-collector-that-could-not-read.md)
 - [An automatic rule's listed revision guarded nothing](listed-revision-guarded-nothing.md)

@@ -1,6 +1,7 @@
 //! Proposes limits for every row, and writes them into the customer file.
 
 use std::collections::{BTreeSet, HashMap};
+use std::iter::successors;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -136,6 +137,10 @@ struct Learner {
     /// The operator says that the recurring alerts of the rows in these are their own traffic.
     own: Vec<IpNet>,
     floods: Floods,
+    /// For each row, those inside it that have floods.
+    flooded_inside: HashMap<RowId, Vec<RowId>>,
+    /// The rows with saved traffic so far. Any other may not have been carved out of the rows around it yet.
+    seen: BTreeSet<RowId>,
     hiding: HashMap<RowId, Vec<Hiding>>,
     /// The starts of the slices in which any row may have had a rule that left no record.
     unwatched: BTreeSet<Epoch>,
@@ -149,10 +154,13 @@ impl Reader for Learner {
     }
 
     fn handle_peaks(&mut self, row: RowId, slice: &Range<Epoch>, mut peaks: Peaks) {
-        let floods = self.floods.get(&row).into_iter().flatten();
+        // Wider rows come first, so this also holds for the slice in which a row was carved out.
+        let inside = self.flooded_inside.get(&row).into_iter().flatten().filter(|it| !self.seen.contains(it));
+        let floods = inside.chain([&row]).filter_map(|it| self.floods.get(it)).flatten();
         let during = floods.filter(|(seconds, _)| seconds.start < slice.end && slice.start < seconds.end);
         let unseen = self.unwatched.contains(&slice.start).then_some(Flood::Unwatched);
         let mut flood = during.map(|(_, flood)| *flood).chain(unseen).max();
+        self.seen.extend((peaks != Peaks::default()).then_some(row));
         let (hiding, negligible) = (self.hiding.get(&row).into_iter().flatten(), peaks[0].times(NEGLIGIBLE));
         for rule in hiding.filter(|it| it.life.start < slice.end && slice.start < it.life.end) {
             if rule.most.is_none_or(|most| !most.within(negligible)) {
@@ -191,6 +199,8 @@ pub(in crate::routes) async fn suggest(
         let times = api.attacks.unwatched().await;
         let unwatched = period.slices().filter(|it| times.touches(it)).map(|it| it.start).collect();
         let mut learner = Learner {
+            flooded_inside: flooded_inside(&plan.customers, &floods),
+            seen: BTreeSet::new(),
             plan,
             own,
             floods,
@@ -294,6 +304,15 @@ async fn floods(
         floods.entry(row).or_default().extend(sort_alerts(&alerts, &period.epochs));
     }
     Ok((floods, hiding))
+}
+
+fn flooded_inside(customers: &Customers, floods: &Floods) -> HashMap<RowId, Vec<RowId>> {
+    let mut inside = HashMap::<_, Vec<_>>::new();
+    let around = |row: &RowId| customers.covering(customers.row(*row).prefix.supernet()?);
+    for flooded in floods.keys() {
+        successors(around(flooded), around).for_each(|wider| inside.entry(wider).or_default().push(*flooded));
+    }
+    inside
 }
 
 /// The seconds in which an attack may have gone on. Unless its record has them all, it lasted as long as its rule or
@@ -456,8 +475,8 @@ mod tests {
         let file = floodwall_config::SourceFile { path: "customers.csv".into(), text };
         let customers = floodwall_config::parse_customers(&file, &Default::default()).unwrap();
         let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
-        let (own, floods, hiding, unwatched, histories, totals) = Default::default();
-        Learner { plan, own, floods, hiding, unwatched, histories, totals }
+        let (own, floods, flooded_inside, seen, hiding, unwatched, histories, totals) = Default::default();
+        Learner { plan, own, floods, flooded_inside, seen, hiding, unwatched, histories, totals }
     }
 
     #[test]
@@ -527,6 +546,25 @@ mod tests {
         let Suggestions { proposals, left_out, warnings, .. } = suggest(&[0, 60, 120]);
         assert_eq!((proposals.len(), left_out.len()), (0, 1));
         assert!(warnings[0].starts_with("3 slice(s) are left out"), "{warnings:?}");
+    }
+
+    #[test]
+    fn a_flood_is_left_out_of_the_row_around_its_victims_until_that_has_traffic_of_its_own() {
+        let period = Period { epochs: 0..420, slice_seconds: 60 };
+        for (carved_at, is_raised) in [(420, false), (180, false), (0, true)] {
+            let mut learner = learner("a,10.0.0.0/16,200k\na,10.0.0.7/32,200k", Policy::default());
+            learner.floods.insert(1, vec![(60..240, Flood::Rule)]);
+            learner.flooded_inside = flooded_inside(&learner.plan.customers, &learner.floods);
+            for slice in period.slices() {
+                let packets = if (60..240).contains(&slice.start) { 600_000 } else { 10 };
+                for row in 0..=RowId::from(slice.start >= carved_at) {
+                    learner.handle_peaks(row, &slice, [Volume { packets, bytes: 0 }; 3]);
+                }
+            }
+            let saved = Vec::from_iter(period.slices().map(|slice| slice.start));
+            let proposals = learner.conclude(&period, &saved, TERMS, 9).0.proposals;
+            assert_eq!(proposals.iter().any(|it| it.proposed.pps == 1_800_000), is_raised, "{carved_at}");
+        }
     }
 
     /// Whether a row's limits are rewritten, if it has alerts for 1 Mpps in these seconds and little else.
