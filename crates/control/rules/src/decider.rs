@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwall_model::{
-    Crossing, Epoch, Instant, Lookout, Matching, NodeName, Plan, Plans, RuleId, Time, Volume,
+    Crossing, Epoch, Instant, Level, Lookout, Matching, NodeName, Plan, Plans, RuleId, Time, Volume,
 };
 use floodwall_wire::edge::EdgeReport;
 use floodwall_wire::evidence::Evidence;
@@ -22,6 +22,7 @@ use crate::installations::Installations;
 use crate::late_ends::LateEnds;
 use crate::orphans::Hearing;
 use crate::pending::Pending;
+use crate::picks::Picks;
 use crate::quiet::{Alerts, Heard, Standing, TimeSteps};
 use crate::sightings::Sightings;
 use crate::verdict::is_makeshift;
@@ -57,6 +58,7 @@ pub struct Context<'a> {
 #[derive(Debug, Default)]
 pub struct Decider {
     pub(crate) pending: Pending,
+    picks: Picks,
     pub(crate) unnoted: Unnoted,
     pub(crate) watches: BTreeMap<IpNet, RuleTracker>,
     pub(crate) alerts: BTreeMap<IpNet, AlertWatch>,
@@ -120,10 +122,13 @@ pub(crate) struct AlertWatch {
 
 impl Decider {
     /// Readings are for the account.
-    pub fn handle_evidence(&mut self, _replica: &NodeName, evidence: Evidence, context: Context<'_>) {
+    pub fn handle_evidence(&mut self, replica: &NodeName, evidence: Evidence, context: Context<'_>) {
         if let Evidence::Crossings { rules_version, crossings } = evidence {
+            let needless = self.picks.needless((replica, rules_version), &crossings, &self.pending, context);
             for (load, crossing) in flood::whole_loads(&crossings, context.plan).into_iter().zip(crossings) {
-                self.handle_crossing(crossing, load, rules_version, context);
+                if crossing.level != Level::Customer || !needless.contains(&crossing.target) {
+                    self.handle_crossing(crossing, load, rules_version, context);
+                }
             }
         }
     }
@@ -247,6 +252,7 @@ impl Decider {
                 ledger.alert(*target).is_some_and(|it| ledger.blocking(it, context.plan).is_some())
             });
             self.unnoted.sweep(context);
+            self.picks.forget_old(context.instant);
             self.pending.resend(RENEW_WARRANTS, context.instant);
         }
     }

@@ -21,7 +21,7 @@ pub(crate) const LARGE: f64 = 9.5;
 /// was last seen, which is as long as its rule would have stood.
 const PROVISIONAL_FOR: Duration = Duration::from_secs(60);
 /// A provisional filter that is this old also takes the other replicas' choices. Their third repetitions come just after.
-const RIVALS_AFTER: Duration = Duration::from_millis(1500);
+pub(crate) const RIVALS_AFTER: Duration = Duration::from_millis(1500);
 
 #[derive(Debug)]
 pub(crate) struct Flood {

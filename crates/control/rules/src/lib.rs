@@ -23,6 +23,7 @@ mod order;
 mod orphans;
 mod packed;
 mod pending;
+mod picks;
 mod prefix;
 mod proposals;
 mod quiet;

@@ -285,8 +285,12 @@ impl Rig {
     }
 
     pub(crate) fn hear_together(&mut self, rules_version: u64, crossings: Vec<Crossing>) {
+        self.hear_replica("replica-0", rules_version, crossings);
+    }
+
+    pub(crate) fn hear_replica(&mut self, replica: &str, rules_version: u64, crossings: Vec<Crossing>) {
         self.decider.handle_evidence(
-            &"replica-0".into(),
+            &replica.into(),
             Evidence::Crossings { rules_version, crossings },
             context!(self),
         );
