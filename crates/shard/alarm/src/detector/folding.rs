@@ -17,8 +17,12 @@ const QUIET_MS: i64 = 7000;
 impl Detector {
     pub(super) fn fold_logs(&mut self) {
         let (mut logs, present) = (self.take_due_logs(), self.slice(self.now));
+        if logs.is_empty() {
+            return;
+        }
+        let picked = self.customers.picked();
         spread(&mut logs, TARGETS, |(prefix, log)| {
-            self.tree.fold((*prefix, log), self.plan.customers.row_around(*prefix), present)
+            self.tree.fold((*prefix, log), self.plan.customers.row_around(*prefix), &picked, present)
         });
         for (prefix, log) in logs {
             self.put_back(prefix, log);

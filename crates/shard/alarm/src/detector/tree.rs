@@ -368,11 +368,18 @@ impl Tree {
         })
     }
 
-    /// Folds a log. Ruled, never-block and dissolved ranges keep a past of their own, and so do the hosts and subnets that are
-    /// heavy enough to be flooded, which may be another shard's to judge.
-    pub(super) fn fold(&self, (prefix, log): (IpNet, &mut Log), row: Option<&Row>, now: Slice) {
-        let ranges =
-            [&self.rules, &self.spared].into_iter().chain(self.dissolved.iter().map(|(rows, _)| rows));
+    /// Folds a log. Ruled, `picked`, never-block and dissolved ranges keep a past of their own, and so do the hosts and subnets that
+    /// are heavy enough to be flooded, which may be another shard's to judge.
+    pub(super) fn fold(
+        &self,
+        (prefix, log): (IpNet, &mut Log),
+        row: Option<&Row>,
+        picked: &BTreeMap<IpNet, ClassSet>,
+        now: Slice,
+    ) {
+        let ranges = [&self.rules, picked, &self.spared]
+            .into_iter()
+            .chain(self.dissolved.iter().map(|(rows, _)| rows));
         let ranges: Aside = ranges.flat_map(|ranges| inside(ranges, prefix)).collect();
         let ranges = ranges.and(self.fine_inside(prefix).map(|(ruled, ruling)| (ruled, ruling.touched)));
         let targets = row.into_iter().flat_map(|row| [Level::Host, Level::Subnet].map(|level| (row, level)));

@@ -49,18 +49,8 @@ fn a_carpet_under_every_rows_limit_gets_the_fewest_rules_in_time_behind_any_rout
 
 #[test]
 fn replicas_that_rank_nearly_equal_hosts_differently_block_only_as_many_as_are_needed() {
-    assert_three_of_four_are_picked(100);
-}
-
-#[test]
-#[should_panic(expected = "[4, 4]")]
-fn known_issue_a_slow_commit_gives_a_total_no_more_rules_than_it_needs() {
-    assert_three_of_four_are_picked(700);
-}
-
-fn assert_three_of_four_are_picked(commit_ms: i64) {
     for onset in (2000..2200).step_by(40) {
-        let mut network = Network { siblings_ms: Some(commit_ms), ..customer(300) };
+        let mut network = Network { siblings_ms: Some(100), ..customer(300) };
         for (nth, kpps) in (0..).zip([180.0, 210.0, 210.0, 195.0]) {
             network.send(PROMPT, &hosts_of(nth)[..1], Class::Udp, kpps, onset..6000);
         }
@@ -245,4 +235,37 @@ fn table() {
             );
         }
     }
+}
+
+/// A busy row, beside which hosts are flooded in turn at so many thousand packets a second. Nothing is blocked for 33 s.
+fn blocked_after_a_pause(floods: [(u32, f64); 4]) -> Vec<IpNet> {
+    let mut network = Network { blocks_from: 33_000, ..customer(300) };
+    for Row { limits, .. } in network.other_rows.iter_mut().chain([&mut network.row]) {
+        [limits.host, limits.subnet, limits.prefix] = [Limit { pps: 10_000_000, ..Limit::NONE }; 3];
+    }
+    network.send(PROMPT, &hosts_of(0), Class::Udp, 200.0, -3000..36_000);
+    for (from, (nth, kpps)) in (2000..).step_by(8500).zip(floods) {
+        network.send(
+            Router { collector: 1, ..PROMPT },
+            &hosts_of(nth)[..1],
+            Class::Udp,
+            kpps,
+            from..from + 8500,
+        );
+    }
+    let outcome = network.play(36_000);
+    assert!(outcome.alerts.keys().all(|it| it.prefix_len() == 32), "{outcome:?}");
+    outcome.targets()
+}
+
+#[test]
+fn picks_that_wait_for_their_rules_get_no_wider_and_lapse_with_their_floods() {
+    let blocked = blocked_after_a_pause([1, 2, 3, 4].map(|nth| (nth, 160.0)));
+    assert!(blocked.ends_with(&[net("10.0.4.1/32")]) && blocked[0] >= net("10.0.3.1/32"), "{blocked:?}");
+}
+
+#[test]
+fn a_waiting_pick_whose_flood_shrinks_stands_while_the_total_needs_it() {
+    let blocked = blocked_after_a_pause([260.0, 115.0, 115.0, 115.0].map(|kpps| (1, kpps)));
+    assert_eq!(blocked, [net("10.0.1.1/32")]);
 }

@@ -234,7 +234,8 @@ impl Detector {
         self.matched_at(pick.target) != pick.matched || (pick.classes == pick.matched && is_replaced)
     }
 
-    /// Has the crossings of the targets that have any traffic in a proof's second rest on that proof.
+    /// Has the crossings that are new rest on a proof, and so those whose targets still have a part in its flood. They have if they
+    /// keep half of their traffic, or if the other picks would leave the total over its limit.
     fn measure(
         &self,
         crossings: &mut BTreeMap<IpNet, Crossing>,
@@ -254,8 +255,15 @@ impl Detector {
             traffic.pieces.iter().filter(|it| it.share.first() < second.end).map(|it| it.arrived() + 1);
         let arrived_at = self.time(arrivals.max().unwrap_or(second.end)).min(self.now);
         let span_end = self.time(second.end).min(self.now.max(self.time(second.start)));
+        let load = |own: &ByClass| limit.limit.load(own.iter().map(|(_, volume)| volume).sum());
+        let left = limit.limit.load(sum(traffic, second).volume()) - sums.values().map(load).sum::<f64>();
         for (target, crossing) in crossings {
-            if let Some(own) = sums.remove(target).or(crossing.traffic.is_empty().then(ByClass::default)) {
+            let goes_on = |own: &ByClass| {
+                2.0 * load(own) >= limit.limit.load(crossing.volume())
+                    || (left < 1.0 && left + load(own) >= 1.0)
+            };
+            let is_new = crossing.traffic.is_empty() && crossing.arrived_at == self.now;
+            if let Some(own) = sums.remove(target).filter(goes_on).or(is_new.then(ByClass::default)) {
                 (crossing.traffic, crossing.limit, crossing.plan) =
                     (own.iter().collect(), *limit, self.plan.version);
                 (crossing.span_end, crossing.arrived_at) = (span_end, arrived_at);

@@ -109,6 +109,11 @@ impl Customers {
         }
     }
 
+    /// The picks that no rule has answered, with their classes.
+    pub(super) fn picked(&self) -> BTreeMap<IpNet, ClassSet> {
+        self.watched.values().flat_map(|it| &it.picks).map(|(target, pick)| (*target, pick.classes)).collect()
+    }
+
     pub(super) fn has_picked_inside(&self, target: IpNet) -> bool {
         let mut firsts = self.watched.values().filter_map(|customer| customer.picks.range(target..).next());
         firsts.any(|(pick, _)| target.contains(pick))
