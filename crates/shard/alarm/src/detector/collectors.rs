@@ -6,10 +6,12 @@ use std::ops::Range;
 use floodwall_model::Time;
 use floodwall_wire::alarm::Alarm;
 
-use super::CollectorId;
+use super::choice::SILENT_MS;
 use super::holes::Holes;
 use super::repeat::FRESH_MS;
 use super::series::Slice;
+use super::{CollectorId, LAST_SLICE};
+use crate::slice_of;
 
 /// A replica that gives old alarms up keeps those of this long, whose floods can still be blocked in time.
 const KEPT_MS: i64 = 3000;
@@ -25,6 +27,8 @@ pub(super) struct AlarmStream {
     sequence: Option<u32>,
     pub(super) read_at: Time,
     pub(super) heard_at: Time,
+    /// For how long since then this replica has been held up, and so could have heard nothing.
+    pub(super) overslept_ms: i64,
     pub(super) answered: u32,
     /// Its recent answers, each with a time of reading by which it had been given.
     answers: VecDeque<(u32, Time)>,
@@ -78,6 +82,11 @@ impl Collectors {
         Self { streams: Vec::new(), origin: Time::start_of(now.epoch()), whole_from: now }
     }
 
+    pub(super) fn slice(&self, time: Time) -> Slice {
+        let far = i64::from(2 * LAST_SLICE);
+        (slice_of(time) - slice_of(self.origin)).clamp(-far, far) as Slice
+    }
+
     /// `answered` is the number of this replica's last watch that the alarm answers.
     pub(super) fn handle(
         &mut self,
@@ -103,6 +112,7 @@ impl Collectors {
             note_break(&mut stream.skipped, stream.read_at..alarm.read_at, now);
         }
         (stream.read_at, stream.heard_at, stream.is_lost) = (alarm.read_at, now, false);
+        stream.overslept_ms = 0;
         stream.kept_from = alarm.read_at.plus_ms(-1000 * i64::from(alarm.kept_seconds));
         if let Some(number) = answered {
             stream.note_answer(number);
@@ -128,6 +138,14 @@ impl Collectors {
             self.whole_from = self.whole_from.max(stream.read_at);
         }
         gives_up
+    }
+
+    /// This replica's time has moved on by so much at once. One that runs hears from a collector more often than `SILENT_MS`, or
+    /// looks at a waiting flood.
+    pub(super) fn handle_leap(&mut self, ms: i64) {
+        if ms > SILENT_MS {
+            self.streams.iter_mut().for_each(|stream| stream.overslept_ms += ms - SILENT_MS);
+        }
     }
 
     pub(super) fn handle_lost(&mut self, id: CollectorId) {

@@ -52,7 +52,7 @@ impl Detector {
         let newest = self.collectors.each().map(|stream| stream.read_at).max().unwrap_or(self.now);
         let (mut heard, mut unheard) = (Vec::new(), Vec::new());
         for (id, stream) in (0..).zip(self.collectors.each()) {
-            let silent = self.now.ms_since(stream.heard_at) as f64 / SLICE_MS as f64;
+            let silent = (self.now.ms_since(stream.heard_at) - stream.overslept_ms) as f64 / SLICE_MS as f64;
             heard.push(Heard { read: in_slices(stream.read_at), silent });
 
             let (has_answered, behind_ms) =

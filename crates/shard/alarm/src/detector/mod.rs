@@ -66,7 +66,6 @@ use self::warmth::Warmth;
 use self::watchlist::Watchlist;
 use crate::scale::Scale;
 use crate::sieves::Sieves;
-use crate::slice_of;
 
 /// A collector's number at one replica.
 pub type CollectorId = u16;
@@ -192,8 +191,7 @@ impl Detector {
     /// Times that are absurdly far off give the first or the last slice, which no log keeps.
     #[inline]
     fn slice(&self, time: Time) -> Slice {
-        let far = i64::from(2 * LAST_SLICE);
-        (slice_of(time) - slice_of(self.collectors.origin)).clamp(-far, far) as Slice
+        self.collectors.slice(time)
     }
 
     fn time(&self, slice: Slice) -> Time {
@@ -215,6 +213,7 @@ impl Detector {
         if self.now.ms_since(now) > STEP_BACK_MS || self.slice(now) > LAST_SLICE {
             self.start_afresh(now);
         }
+        self.collectors.handle_leap(now.ms_since(self.now));
         self.now = self.now.max(now);
         if self.plans.at(self.now.epoch()).version != self.plan.version {
             self.follow_plan();

@@ -303,3 +303,16 @@ fn a_carpet_that_sweeps_its_hosts_is_detected_within_a_second() {
     );
     assert!(delay(&crossings[0], 1000) <= 1000, "detected late");
 }
+
+#[test]
+fn a_replica_that_is_held_as_host_floods_begin_does_not_block_their_subnet() {
+    let mut shard = shard();
+    shard.send(&hosts("10.1.2.0/24")[..20], Udp, 4000, 1000..6000);
+    assert_eq!(shard.play_until(1400), []);
+    shard.detector.handle_time(START.plus_ms(4400));
+    assert_eq!(targets(&shard.detector.poll_crossings()), [""; 0]);
+    assert!(
+        targets(&shard.play()).iter().filter(|it| it.ends_with("/32")).count() == 20
+            && shard.rules.len() == 20
+    );
+}
