@@ -44,7 +44,7 @@ impl Ledger {
     pub(crate) fn earned_step(&self, rule: &Rule) -> Mitigation {
         match order::step(&rule.orders) {
             ordered if ordered != Mitigation::Filter && ordered == rule.filter.step() => {
-                self.notes(rule.target()).earned
+                self.notes(rule.target()).earned.unwrap_or_default()
             }
             _ => rule.filter.step(),
         }
@@ -52,7 +52,7 @@ impl Ledger {
 
     pub(super) fn note_earned(&mut self, target: IpNet, step: Mitigation) {
         if self.rule(target).is_some_and(|rule| order::step(&rule.orders) != Mitigation::Filter) {
-            self.notes_mut(target).earned = step;
+            self.notes_mut(target).earned = Some(step);
         }
     }
 

@@ -25,7 +25,7 @@ pub(crate) struct Notes {
     pub(crate) was_cover: bool,
     /// The step that its flood has brought it to, for while an ordered one hides that.
     #[serde(default)]
-    pub(super) earned: Mitigation,
+    pub(super) earned: Option<Mitigation>,
     /// Ledgers are often copied, and share this.
     covered: Option<Covered>,
 }
@@ -66,8 +66,7 @@ pub(super) struct Tail {
 
 impl Ledger {
     pub(crate) fn notes(&self, target: IpNet) -> &Notes {
-        static NONE: Notes =
-            Notes { replaced: None, was_cover: false, earned: Mitigation::Filter, covered: None };
+        static NONE: Notes = Notes { replaced: None, was_cover: false, earned: None, covered: None };
         self.tail.notes.get(&target).unwrap_or(&NONE)
     }
 
