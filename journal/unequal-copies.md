@@ -41,3 +41,14 @@ It costs about 60 more clues a second for each busy stream, and up to 28 MiB in 
 
 - Exports that share under an eighth of their records add up. The score needs some cost for each record, or chance would lift it in the end.
 - Copies from two addresses that share no series, and repeat their own records as often as each other's, have what two routers in one reflection flood have. They may add up, though one such pair with 300 senders was not blocked.
+
+## New seeds
+
+| code | seeds | false blocks | windows that the check calls wrong |
+| --- | --- | --- | --- |
+| before the fixes for [first turns](bugs/first-turns-of-two-copies.md), [early loss](bugs/loss-between-the-first-turns.md) and [lesser copies](bugs/lesser-copy-completed-a-window.md) | 3,025 | 7 | 4 |
+| with them | 2,875 | 0 | 2 |
+| with all the changes for [routers in turn](bugs/routers-in-turn-taken-for-copies.md) too | 5,075 | 0 | 4 |
+
+No flood was missed. The last six are seeds 300574, 400322, 402454, 402633, 500484 and 600121, and 200703 is like them. In each, an export with no times and slow turns begins to leave samples out, and the other sends those in the next second.
+A sample counts when it is sent, so the window that lacks them seems right, while the check expects the same count in every second. That was worked out from the seeds' settings, and the check has not been changed.

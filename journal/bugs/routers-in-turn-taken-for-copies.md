@@ -13,3 +13,5 @@ Letting a third router end any link with under 400 proofs was tried, and got tru
 **Cost.** Undeclared exports in two formats and from two addresses add up if they first differ, and then become copies over a second apart. They send the same bytes as those two routers, and the alert for like records names them. A collector that sheds load hides the evidence, so such routers can still be linked then, and their windows are partial.
 
 **Tests.** `crates/collect/collector/tests/streams/replays.rs`.
+
+**What remains.** On four shared cores, `surges` had 33 low answers before these changes and none after them. Its collector was short of time in both runs, and a window of the first surge still had "deltas are missing". It has not run on an idle machine since, and the one later run of `staged-fleet` was void.
