@@ -46,7 +46,7 @@ It costs about 60 more clues a second for each busy stream, and up to 28 MiB in 
 
 | code | seeds | false blocks | windows that the check calls wrong |
 | --- | --- | --- | --- |
-| before the fixes for [first turns](bugs/first-turns-of-two-copies.md), [early loss](bugs/loss-between-the-first-turns.md) and [lesser copies](bugs/lesser-copy-completed-a-window.md) | 3,025 | 7 | 4 |
+| before the fixes for [first turns](bugs/first-turns-of-two-copies.md), [early loss](bugs/loss-between-the-first-turns.md) and [lesser copies](bugs/lesser-copy-completed-a-window.md) | 3,025 | 9 | 5 |
 | with them | 2,875 | 0 | 2 |
 | with all the changes for [routers in turn](bugs/routers-in-turn-taken-for-copies.md) too | 5,075 | 0 | 4 |
 
