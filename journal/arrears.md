@@ -7,7 +7,7 @@ It was undone, since traffic that merely pulses then hid any flood for many seco
 
 ## The rule
 
-A stop doubts all samples for a time. But a queue can hold only certain samples, and the rule doubts only those.
+A stop doubts all samples for a time. The rule doubts only those that a queue is likely to hold. The first and third of its assumptions have since [proved false for some queues](#what-remains).
 
 - A queue is sent as fast as the agent can. So it is empty once the agent runs for 200 ms at under 0.6 of its speed between the pauses, or wakes with only counters to send.
 - It holds no more than is owed, with a margin for the usual pace being 10% off.
@@ -44,6 +44,16 @@ The third row's new misses are bursts of 1.5 times among gaps of 300 ms, which a
 Pulsing traffic also makes such an agent's windows partial for up to a minute.
 
 ## What remains
+
+An independent, model-run test on real processes refuted three claims, each in every run.
+
+- A queue's tail need not have the shares of its head. A host that begins or grows during the pauses is blocked at half of its limit, as it was before the rule.
+- A queue need not keep its speed. A drain at half of the speed between the pauses ends the debt, and steady hosts are blocked, as before. `exports/arrears_block_other_hosts` shows both.
+- The cost is not only to short floods, and counters do not avoid it if they fall inside a pulse. After 30 s of pulses of 100 ms in 500, a lasting flood at twice its limit is blocked after 13.3 s, where it took 0.5 s before the rule. It equals a drain only until the debt is repaid, which takes 8.4 s, and the rest comes from the rule's margins. `routers/pulses_hide_a_lasting_flood` shows it.
+
+The rule stays despite that new delay. Without it, 454 of 1,000 innocent runs had a false block or a wrong complete window, while the delay needs an agent whose whole traffic pulses, and a flood at about the pulses' speed. Narrower margins were not tried. They could not bring the delay under 8.4 s.
+
+In the same script, a flood at 1.5 times takes 59 s, and windows say that the agent is stalled 50 s after the last pulse. That took over 45 s in 0.6.0 too, and has not been traced.
 
 After a minute the pauses are taken for the agent's rhythm, and the debt is forgotten. A longer memory would let pulses keep windows partial, and delay their host's floods, for as much longer.
 

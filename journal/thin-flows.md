@@ -53,3 +53,12 @@ The first row's 4.0 s is also what paced flows of 40 packets take with the even 
 A subnet still waits for hosts that only their heaps put on course for a rule. A carpet of hosts at 0.85 times was blocked up to 2.2 s after its first records, against 1.3 s in flows of 30 packets.
 A target with thin flows whose even spread is over its limit is summed twice more, and a collector looks up a run whenever a record's packets differ from the last one's. Neither cost was measured.
 Windows still spread such flows evenly, and so swing around the true rate.
+
+## What remains
+
+The three readings do not cover all innocent traffic. An independent, model-run test sent each flow's packets in trains, about two to a cut of 5 s (`routers/thin_flows_in_pairs_block`). The inner packets then lie at the flow's ends, and every reading moves them towards the middle.
+
+- Pairs from senders in turn are blocked at 0.85 times a limit. Caution had prevented that.
+- Trains of 11 make flows of 22 packets, which are not thin. They are blocked at 0.75 and 0.85 times, as they were with caution. So it is false that only flows of up to 20 packets heap up enough.
+
+The readings stay, since caution blocked single paced packets at the same rate, and also missed floods. A fourth reading, with half of the packets at each end, has not been tried.

@@ -6,7 +6,7 @@
 
 **Cause.** A record was taken to say more of its packets than it does. Its ports were doubted only from a mean of 640 bytes. And the only flag in a union was taken to be in every packet, though a packet can have none.
 
-**Fix.** `nfprobe` is known by the fields of its templates, which were the same in seven configurations, and its ports are doubted at any length. The match on fragments that this adds keeps the range of lengths. A lone flag is believed only of a sampled flow, since packets with none then have records of their own too.
+**Fix.** `nfprobe` is known by the fields of its templates, which were the same in seven configurations, and its ports are doubted at any length. The match on fragments that this adds keeps the range of lengths. A lone flag is believed only of a sampled flow, since packets with none then have records of their own too, if the flows are small.
 
 Doubting every router's ports would need no such knowledge. It was not built, since it would double the routes of every match on ports behind routers that do not track fragments.
 
@@ -17,3 +17,7 @@ Doubting every router's ports would need no such knowledge. It was not built, si
 ## What remains
 
 `nfprobe` reports IPv6 UDP inside an authentication header as plain UDP, which an edge does not. Adding `other` to each of its IPv6 rules would stop that, and was not tried. Its NetFlow v5 has no template, so small fragments still pass behind it.
+
+The fix assumed that sampling always gives packets with no flags some records of their own. An independent, model-run test refuted that with five large flows behind pmacct at 1 in 10. Their records all say SYN, and 4,000 of 5,000 packets a second pass, as they did before the fix (`matches/flagless_packets_pass_in_fat_sampled_flows`). A pure SYN flood in those flows has the same records, so doubting them would drop more of its target's TCP.
+
+The fix also doubts a sampled flow whose mean length is not whole, so a pure SYN flood of mixed lengths gets all of TCP dropped.
