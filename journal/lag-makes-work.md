@@ -42,6 +42,21 @@ Commit 9fe97736 took turns with the same plus these changes, for three rounds on
 
 **The goal is not met, and these runs do not prove a gain.** Late floods fell from 110 to 58, but the earlier build had the busier host in two rounds. In the quiet third round, the later one did worse in three runs of four, which were not traced. The changes stay because each ends a waste that the logs showed. No change was timed by itself.
 
+### On a quiet host
+
+Commit 06bd4516 then took turns with 15a772ce, which adds only these changes, for three rounds. Each turn ran the same command three times side by side, on ten cores each, with no link-time optimisation. Each cell has seeds 1, 3 and 5. No run is left out, and none had a false or over-wide block.
+
+| round | build | longest (ms) | late, of 204 | missed | seconds waited for the host |
+| --- | --- | --- | --- | --- | --- |
+| 1 | before | 3,756, 5,250, 4,745 | 3, 14, 13 | none | 0.55 |
+| | after | 2,877, 3,488, 3,684 | 0, 1, 2 | none | 1.51 |
+| 2 | before | 5,114, 8,446, 3,694 | 2, 36, 2 | none | 0.36 |
+| | after | 1,801, 2,534, 1,944 | 0, 0, 0 | none | 0.57 |
+| 3 | before | 2,976, 4,712, 4,905 | 0, 5, 10 | none | 0.83 |
+| | after | 1,867, 4,196, 4,396 | 0, 3, 9 | none | 0.59 |
+
+**Here the changes help, but the goal is still not met.** The longest block was shorter in all nine pairs, and late floods fell from 85 to 15. Four of nine runs still had a late flood, against eight before. The worse third round on eight cores is still unexplained.
+
 ## What is left
 
 One judgement of the carpet and the sums that come until its totals begin cost about 300 ms, which is nearly all that the replica gets in 3 s. Sums by subnet for a wide watch would make both smaller, and have not been tried.
