@@ -10,6 +10,7 @@ the sketch. The files follow the data's path.
 - [How each known issue of 0.5.0 ended](known-issues-of-0.5.0.md)
 - [Where the documents of 0.6.0 disagreed](disagreements.md)
 - [How the later known issues ended](known-issues-since-0.5.0.md)
+- [Known issues of 0.6.0 that were removed without a fix](known-issues-of-0.6.0.md)
 - [The types that the redesigns share](shared-types.md)
 - [The sketch](sketch.md)
 - [Counting in a lane of its own](counting-lane.md)

@@ -128,7 +128,7 @@ the back of the queue. With 199 needed, one piece waited 1.7 s for a sparing rou
 ## What cannot be had together
 
 The enforcer decides before a router has the routes, and BGP neither keeps their order nor says what was applied. So it cannot tell the two situations
-in each line apart.
+in each line apart. A later reading [did not accept](known-issues-of-0.6.0.md) the lines on ended cuts and on a rate limit's two routes as the end of their known issues.
 
 | one situation | the other | what is done | test |
 | --- | --- | --- | --- |

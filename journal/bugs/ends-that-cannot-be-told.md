@@ -18,4 +18,4 @@ The last three moved from the known issues to [the manual](../../docs/detection.
 
 **A router that joins in a flood's last second.** Its records are the same whether they are new usual traffic, or the flood moving to that router. If it then falls silent, the first is owed an end and the second a hold. It counts as a carrier, which is the safe side (`a_router_whose_traffic_begins_in_a_floods_last_second_may_be_carrying_it`).
 
-**A total's rules and a silent router.** The other shards send a total's home only sums, so no router is known not to have carried its flood. Each may therefore hold the rules for ten minutes, as promised. It is given up by the same code as in `a_router_whose_share_nobody_remembers_holds_a_rule_for_ten_minutes`.
+**A total's rules and a silent router.** The other shards send a total's home only sums, so no router is known not to have carried its flood. Each may therefore hold the rules for ten minutes, as promised. It is given up by the same code as in `a_router_whose_share_nobody_remembers_holds_a_rule_for_ten_minutes`. A later reading [did not agree](../known-issues-of-0.6.0.md), so this stays a known issue.
