@@ -172,10 +172,16 @@ impl Speaker {
         let in_step =
             || steps.iter().copied().flat_map(at).filter(|(job, ..)| !matches!(job, Job::Filter(_)));
         let mut in_filter = pieces.iter().flat_map(|piece| at((FLOWSPEC, *piece)));
-        // A blackhole drops all that a filter would, and a diversion drops nothing.
+        // A blackhole drops all that a filter would, and a unicast diversion drops nothing. A redirect takes the place of
+        // all but the matches whose action an operator chose.
+        let is_redirected = steps.iter().any(|(safi, _)| *safi == FLOWSPEC);
+        let chosen = || filter.ordered().iter().filter(|it| it.action.is_some()).map(|it| it.selector);
         let needs_filter = steps.is_empty() || filter.step() == Mitigation::Divert;
-        let unfiltered =
-            in_filter.find(|(job, ..)| needs_filter && (*job == Job::Spare || !stopped(job).is_empty()));
+        let unfiltered = in_filter.find(|(job, selector, _)| match (is_redirected, selector) {
+            (true, Some(selector)) => chosen().any(|it| it == *selector),
+            (true, None) => chosen().any(|it| !(it.classes() & stopped(job)).is_empty()),
+            (false, _) => needs_filter && (*job == Job::Spare || !stopped(job).is_empty()),
+        });
         let why = in_step().next().or(unfiltered)?.2.why.clone();
         let has_step =
             !steps.is_empty() && in_step().all(|(job, _, gap)| *job == Job::Spare || gap.reaches_some);

@@ -1,7 +1,7 @@
 //! What works at an edge stays there, through a full budget, a restart and a move, and what is spared stays spared.
 
 use floodwall_fakes::DiskImage;
-use floodwall_model::{Action, Class, Filter, Mitigation};
+use floodwall_model::{Action, Class, Filter, Manual, ManualMatch, Mitigation};
 use floodwall_testkit::{Network, Speakers, shell};
 use floodwall_wire::edge::Lacks;
 
@@ -98,6 +98,24 @@ async fn neither_the_widening_or_cover_of_a_redirect_nor_a_restart_displaces_a_r
         until((Some(version), waiting.clone()), || rig.lacks()).await;
         restart_under(&mut rig, version + 1, &filters, is_wiped).await;
         assert_eq!(speakers.received(), before);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_redirected_rule_waits_only_for_the_matches_whose_action_an_operator_chose() {
+    let speakers = Speakers::start();
+    let mut rig = Rig::start("kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec.redirect = '64500:100'").await;
+    rig.replan(|policy| policy.budget = 1);
+    let redirect = at(Mitigation::Divert, HOST);
+    rig.install(1, std::slice::from_ref(&redirect)).await;
+    until(1, || routes(&speakers).len()).await;
+    let lacking = Lacks::Only([redirect.target].into());
+    for (version, action, due) in [(2, None, Lacks::default()), (3, Some(Action::Drop), lacking)] {
+        let matches = vec![ManualMatch::new("tcp dst-port 23".parse().unwrap(), action, version)];
+        let manual = Some(Manual { matches, ..Manual::default() }.into());
+        rig.commit(version, &[Filter { manual, ..redirect.clone() }]);
+        until((Some(version), due), || rig.lacks()).await;
     }
 }
 
