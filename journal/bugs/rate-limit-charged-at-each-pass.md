@@ -1,8 +1,8 @@
 # An nftables rate limit is charged at each pass through prerouting
 
-An independent model-run test of the edges found this.
+An independent model-run test of the edges found this. It is open.
 
-Behind two bridges that both call netfilter, a limit of 2 Mbit/s lets almost nothing through. The first pass takes the tokens, and the second drops the packet. The script `edges/rate_limit_is_charged_at_each_pass` shows it.
+Behind two bridges that both call netfilter, a limit of 2 Mbit/s lets almost nothing through. The first pass takes the tokens, and the second drops the packet. The script `edges/rate_limit_is_charged_at_each_pass` shows it, and is expected to fail.
 
 ## A fix that was undone
 
@@ -16,15 +16,19 @@ The base chain set one bit in the mark of packets to rate-limited targets, and l
 
 The first two are worse than the bug, so floodwall leaves marks alone. A limit for each interface would let the rate through once for each uplink, and a packet's priority does not survive a veth pair.
 
-## The fix
+## Tokens for each later pass, which were undone
 
-While it has a rate limit, the enforcer reads the machine's interfaces each second. A later pass can come only at a VRF, or at a bridge that is joined to another. Each of those has tokens of its own, but for the oldest of joined bridges. Every pass is still limited, and uplinks that are not joined still share one rate.
+A later pass can come only at a VRF, or at a bridge that is joined to another. So the enforcer read the machine's interfaces each second, and gave each of those tokens of its own, but for the oldest of joined bridges. One named set listed them, and a dynamic set for each limit held their tokens.
 
-| tried on the way | outcome |
+| tried | outcome |
 | --- | --- |
-| One limit for each distance from the bridge with the most neighbours. | A packet that crossed three bridges in a row was still charged twice, as one between two guests would be. |
-| The later interfaces listed in each rule. | 3,000 rate limits took 20 s to install. With one named set they take 1.0 s. |
+| One limit for each distance from the bridge with the most neighbours. | A packet that crossed three bridges in a row was still charged twice. |
+| The later interfaces listed in each rule. | 3,000 rate limits took 20 s to install, against 0.17 s with no later pass. |
+| One named set of them. | Those took 1.0 s, and the script passed. |
 
-**Cost.** Those 3,000 take 0.17 s on a machine with no later pass, whose rules are as before. A flood that enters by several VRFs or joined bridges, and crosses none in common, gets the rate at each. Where `ip` is missing, every pass is charged to one limit, as before.
+An independent, model-run test of the last form found two worse bugs on a machine with joined bridges, so it was undone.
 
-**Tests.** `a_packet_that_passes_three_joined_bridges_needs_a_rate_limits_tokens_only_once`, and the script. VRFs have only a unit test, since the kernel that ran the tests has none.
+- With two rate-limited targets, a restarted enforcer installed nothing more, and a new flood passed whole for 40 s (3 of 3 runs). It replaces the limits that it finds, but a set cannot be deleted while another chain names it, so every batch failed. `edges/restarted_enforcer_blocks_nothing` now guards against that.
+- A saved `nft list ruleset` no longer loaded, and the operator's own firewall failed with it. The set is listed by the names of interfaces, which may not exist at boot (2 of 2 runs). A set of tokens that traffic has used is refused with "limit burst must be > 0".
+
+The first could be mended by the order of the batch. The second comes from how nft lists such sets, so another attempt must do without them.

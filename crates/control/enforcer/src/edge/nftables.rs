@@ -8,7 +8,6 @@
 //! Counters are kept through that. A table that holds anything of another form is replaced whole.
 
 mod chains;
-mod passes;
 #[cfg(test)]
 mod tests;
 
@@ -25,8 +24,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::chains::{Chain, MOST_CELLS, chain_name, limit_kind, scope_of, target_of};
-use self::passes::later_passes;
+use self::chains::{Chain, MOST_CELLS, chain_name, scope_of, target_of};
 use super::{Counted, Edge, EdgeError, Lack, Terms, possible};
 use crate::wanted::Filters;
 
@@ -40,8 +38,6 @@ pub(super) struct Nftables {
     wanted: BTreeMap<String, Chain>,
     /// What each of them was made from.
     sources: BTreeMap<IpNet, Source>,
-    /// The [`later_passes`], as they were last read.
-    passes: BTreeSet<u32>,
     table: Known,
     has_written: bool,
     /// What has been read and not returned, because the reading was cancelled.
@@ -71,9 +67,6 @@ struct Known {
 
 impl Edge for Nftables {
     async fn inspect(&mut self) -> Result<Vec<Counted>, EdgeError> {
-        if !self.has_written || self.wanted.values().any(|chain| !chain.limits.is_empty()) {
-            self.read_passes().await;
-        }
         // This makes the table if it is gone, and wakes it if it is dormant. The JSON of nft 1.0.6 cannot tell
         // which tables are dormant: it has stray memory in place of their flags.
         nft(&["add", "table", "inet", "floodwall"], "").await?;
@@ -110,7 +103,7 @@ impl Edge for Nftables {
             let source = (filter.except.clone(), matches, cells);
             let (name, source) = (chain_name(target), &*self.sources.entry(target).or_insert(source));
             let chain = old.remove(&name).filter(|_| sources.get(&target) == Some(source));
-            let new = || Chain::filter(target, &source.0, source.1.clone(), &source.2, &self.passes);
+            let new = || Chain::filter(target, &source.0, source.1.clone(), &source.2);
             (name, chain.unwrap_or_else(new))
         });
         self.wanted = chains.collect();
@@ -146,18 +139,6 @@ impl Edge for Nftables {
         lacking
             .map(|target| (*target, Lack { why: "the kernel does not have it".into(), carried: None }))
             .collect()
-    }
-}
-
-impl Nftables {
-    /// A machine that cannot list its interfaces must still block.
-    async fn read_passes(&mut self) {
-        let json = run("ip", &["-json", "-details", "link"], "").await.unwrap_or_default();
-        let passes = serde_json::from_slice::<Vec<_>>(&json).map(|all| later_passes(&all));
-        if let Some(passes) = passes.ok().filter(|it| *it != self.passes) {
-            self.passes = passes;
-            self.sources.clear();
-        }
     }
 }
 
@@ -197,7 +178,7 @@ impl Known {
             } else if let Some(rule) = object.rule {
                 digest(&rule.chain, rule.expr.get());
                 self.chains.entry(rule.chain).or_default().push(rule.comment);
-            } else if let Some(limit) = object.limit.or(object.set) {
+            } else if let Some(limit) = object.limit {
                 digest(&limit.name, &limit.terms.to_string());
                 self.limits.insert(limit.name);
             } else if let Some(Counter { name, packets, bytes }) = object.counter {
@@ -245,7 +226,7 @@ impl Known {
         let used: BTreeSet<_> =
             wanted.values().flat_map(|it| it.counters.iter().chain(it.limits.keys())).collect();
         let limits = self.limits.extract_if(.., |name| !used.contains(name));
-        script.extend(limits.map(|name| format!("delete {} {TABLE} {name}", limit_kind(&name))));
+        script.extend(limits.map(|name| format!("delete limit {TABLE} {name}")));
         self.idle = self.counters.keys().filter(|name| !used.contains(name)).cloned().collect();
         script
     }
@@ -260,15 +241,16 @@ impl Known {
             self.counters.entry(counter.clone()).or_default();
             script.push(format!("add counter {TABLE} {counter}"));
         }
-        for (limit, terms) in &chain.limits {
+        for (limit, bps) in &chain.limits {
             // A new limit lets a second's worth through at once, so a genuine one is kept.
             let is_there = !self.limits.insert(limit.clone());
             if is_there && self.genuine.contains_key(limit) {
                 continue;
             }
-            let kind = limit_kind(limit);
-            script.extend(is_there.then(|| format!("delete {kind} {TABLE} {limit}")));
-            script.push(format!("add {kind} {TABLE} {limit} {{ {terms}; }}"));
+            script.extend(is_there.then(|| format!("delete limit {TABLE} {limit}")));
+            // The kernel multiplies the rate by a second's nanoseconds, which must fit in 64 bits.
+            let bytes = (bps / 8).clamp(1, u64::MAX / 1_000_000_000);
+            script.push(format!("add limit {TABLE} {limit} {{ rate over {bytes} bytes/second; }}"));
             self.genuine.insert(limit.clone(), None);
         }
         let Chain { rules, digest, .. } = chain;
@@ -286,15 +268,11 @@ impl Known {
 }
 
 async fn nft(arguments: &[&str], input: &str) -> Result<Vec<u8>, EdgeError> {
-    run("nft", arguments, input).await
-}
-
-async fn run(program: &str, arguments: &[&str], input: &str) -> Result<Vec<u8>, EdgeError> {
-    let mut command = Command::new(program);
+    let mut command = Command::new("nft");
     command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.kill_on_drop(true).spawn()?;
     let mut stdin = child.stdin.take().expect("stdin is piped");
-    // If it stops reading, its exit status says why.
+    // If nft stops reading, its exit status says why.
     let write = async move { drop(stdin.write_all(input.as_bytes()).await) };
     let output = tokio::join!(biased; write, child.wait_with_output()).1?;
     if !output.status.success() {
@@ -318,7 +296,6 @@ struct Object {
     rule: Option<Rule>,
     counter: Option<Counter>,
     limit: Option<Limit>,
-    set: Option<Limit>,
 }
 
 impl Object {
@@ -332,7 +309,6 @@ impl Object {
         }
         let name = self.counter.as_ref().map(|it| &it.name).or(self.limit.as_ref().map(|it| &it.name));
         name.is_some_and(|name| target_of(name).is_some())
-            || self.set.as_ref().is_some_and(|it| limit_kind(&it.name) == "set")
             || self.metainfo.is_some()
             || self.table.is_some()
             || self.rule.is_some()
@@ -355,11 +331,6 @@ struct ListedChain {
 #[derive(Deserialize)]
 struct Limit {
     name: String,
-    /// A set's elements come and go with the traffic.
-    #[serde(rename = "elem")]
-    _elements: Option<IgnoredAny>,
-    #[serde(rename = "count")]
-    _count: Option<IgnoredAny>,
     #[serde(flatten)]
     terms: serde_json::Value,
 }

@@ -21,9 +21,6 @@ pub(super) const MOST_CELLS: usize = 256;
 /// The first words of the counters' names.
 const COUNT: &str = "count";
 const ENDING: &str = "ending";
-/// The starts of the sets' names. The first kind lists the later passes, and the second holds a limit's tokens for each.
-const LATER: &str = "later_";
-const TOKENS: &str = "tokens_";
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Chain {
@@ -31,8 +28,8 @@ pub(super) struct Chain {
     /// That of the rules, which each of them has as its comment.
     pub(super) digest: String,
     pub(super) counters: BTreeSet<String>,
-    /// The definitions of the limits and sets that its rate limits use, by name.
-    pub(super) limits: BTreeMap<String, String>,
+    /// Each rate limit's name, and its bits a second.
+    pub(super) limits: BTreeMap<String, u64>,
 }
 
 impl Chain {
@@ -59,7 +56,6 @@ impl Chain {
         except: &[IpNet],
         [staying, ending]: [Vec<Match>; 2],
         cells: &[IpNet],
-        later_passes: &BTreeSet<u32>,
     ) -> Self {
         let mut chain = Self::default();
         if !except.is_empty() {
@@ -72,34 +68,15 @@ impl Chain {
                 match action {
                     Action::Drop => chain.rules.push(format!("{test} {counter} drop")),
                     Action::RateLimit { bps } => {
-                        for [pass, is_over] in chain.limit(target, bps, later_passes) {
-                            chain.rules.push(format!("{pass}{test} {is_over} {counter} drop"));
-                            chain.rules.push(format!("{pass}{test} return"));
-                        }
+                        let name = name(format!("limit_{target}_{bps}"));
+                        chain.rules.push(format!("{test} limit name \"{name}\" {counter} drop"));
+                        chain.rules.push(format!("{test} return"));
+                        chain.limits.insert(name, bps);
                     }
                 }
             }
         }
         chain.sealed()
-    }
-
-    /// For each kind of pass, the test of whether a packet is on it, and the statement that charges it there.
-    fn limit(&mut self, target: IpNet, bps: u64, later_passes: &BTreeSet<u32>) -> Vec<[String; 2]> {
-        // The kernel multiplies the rate by a second's nanoseconds, which must fit in 64 bits.
-        let rate = format!("rate over {} bytes/second", (bps / 8).clamp(1, u64::MAX / 1_000_000_000));
-        let [shared, tokens] = ["limit_", TOKENS].map(|kind| name(format!("{kind}{target}_{bps}")));
-        let mut passes = Vec::new();
-        if !later_passes.is_empty() {
-            let all = later_passes.iter().join(", ");
-            let later = format!("{LATER}{:016x}", xxh3_64(all.as_bytes()));
-            passes.push([format!("iif @{later} "), format!("update @{tokens} {{ iif limit {rate} }}")]);
-            self.limits.insert(later, format!("type iface_index; flags constant; elements = {{ {all} }}"));
-            self.limits
-                .insert(tokens, "type iface_index; size 1024; flags dynamic, timeout; timeout 1m".into());
-        }
-        passes.push([String::new(), format!("limit name \"{shared}\"")]);
-        self.limits.insert(shared, rate);
-        passes
     }
 
     /// The statement that counts a packet of these classes in its cell.
@@ -209,11 +186,6 @@ fn tests(selector: Selector, target: IpNet) -> Vec<String> {
         _ => vec![Some(of_protocol("meta l4proto"))],
     };
     starts.iter().map(|start| start.iter().chain(rest.iter().flatten()).join(" ")).collect()
-}
-
-/// The kind of object that one of a chain's `limits` is.
-pub(super) fn limit_kind(name: &str) -> &'static str {
-    if name.starts_with(LATER) || name.starts_with(TOKENS) { "set" } else { "limit" }
 }
 
 fn number(address: IpAddr) -> u128 {

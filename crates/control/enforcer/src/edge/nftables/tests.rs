@@ -13,19 +13,14 @@ fn dropping(protocols: &[Protocol]) -> Vec<Match> {
 
 #[test]
 fn many_rules_need_no_sets() {
-    let Chain { rules, .. } = Chain::filter(
-        net("10.0.0.7/32"),
-        &[],
-        [dropping(&[Protocol::Icmp, Protocol::Other]), vec![]],
-        &[],
-        &[].into(),
-    );
+    let Chain { rules, .. } =
+        Chain::filter(net("10.0.0.7/32"), &[], [dropping(&[Protocol::Icmp, Protocol::Other]), vec![]], &[]);
     assert!(rules.len() == 2 && rules.iter().all(|rule| !rule.contains('{')), "{rules:?}");
 }
 
 #[test]
 fn a_counter_that_is_set_back_to_a_saved_value_has_not_grown_by_that_value() {
-    let chain = Chain::filter(net("10.0.0.7/32"), &[], [dropping(&[Protocol::Udp]), vec![]], &[], &[].into());
+    let chain = Chain::filter(net("10.0.0.7/32"), &[], [dropping(&[Protocol::Udp]), vec![]], &[]);
     let (mut table, name) = (Known::default(), chain.counters.first());
     let grown = [60_000, 66_000, 61_000, 63_000].map(|packets| {
         let counter = serde_json::json!({ "name": name, "packets": packets, "bytes": 0 });
@@ -86,8 +81,7 @@ async fn start() -> Nftables {
 }
 
 async fn install(edge: &mut Nftables, target: IpNet, matches: Vec<Match>, cells: &[IpNet]) {
-    let wanted =
-        [(chain_name(target), Chain::filter(target, &[], [matches, vec![]], cells, &edge.passes))].into();
+    let wanted = [(chain_name(target), Chain::filter(target, &[], [matches, vec![]], cells))].into();
     nft(&["--file", "-"], &edge.table.script(&wanted, &[], true).join("\n")).await.unwrap();
 }
 
@@ -142,33 +136,6 @@ async fn drops_are_counted_by_cell_and_class_up_to_the_last_before_a_filter_goes
     }
 }
 
-/// A limit of 1,000 bytes a second starts with room for just one of these packets, and takes a second to have room again.
-#[tokio::test]
-#[ignore = "needs root and nftables"]
-async fn a_packet_that_passes_three_joined_bridges_needs_a_rate_limits_tokens_only_once() {
-    let mut edge = start().await;
-    shell(
-        "for n in 0 1 2; do ip link add br$n up type bridge nf_call_iptables 1; done
-         for n in 0 1 2 3; do ip link add in$n up type veth peer name out$n; ip link set out$n up; done
-         for n in 0 1 2; do ip link set in$n master br$n; ip link set out$((n + 1)) master br$n; done
-         ip link set out0 arp off; ip route add 10.0.0.7 dev out0
-         ip neighbour replace 10.0.0.7 lladdr 02:00:00:00:00:07 dev out0
-         nft add table netdev guest '{ chain c { type filter hook ingress device in3 priority 0; ip daddr 10.0.0.7 counter; }; }'
-         until [ $(bridge link | grep -c forwarding) = 6 ]; do sleep 0.1; done",
-    );
-    edge.inspect().await.unwrap();
-    let limit = Match { selector: Selector::whole(Protocol::Udp), action: Action::RateLimit { bps: 8000 } };
-    install(&mut edge, net("10.0.0.7/32"), vec![limit], &[]).await;
-    edge.inspect().await.unwrap();
-    send(Packet { length: 1000, ..Packet::to("10.0.0.7") }, false);
-    shell("until nft list ruleset | grep -q 'packets 1 '; do sleep 0.1; done");
-    assert_eq!(edge.inspect().await.unwrap().iter().map(|it| it.dropped.packets).sum::<u64>(), 0);
-    let Known { chains, limits, genuine, is_tampered_with, .. } = &edge.table;
-    assert!(!is_tampered_with && genuine.len() == chains.len() + limits.len(), "{genuine:?}");
-    install(&mut edge, net("10.0.0.8/32"), Vec::new(), &[]).await;
-    shell("! nft list ruleset | grep -w 'limit\\|set'");
-}
-
 #[tokio::test]
 #[ignore = "needs root and nftables"]
 async fn an_ending_order_counts_apart_only_what_no_match_that_stays_would_hit() {
@@ -182,7 +149,7 @@ async fn an_ending_order_counts_apart_only_what_no_match_that_stays_would_hit() 
             manual: Some(manual.into()),
             ..Filter::dropping("r".into(), target)
         };
-        let chain = Chain::filter(target, &[], staying_and_ending(&filter), &[], &edge.passes);
+        let chain = Chain::filter(target, &[], staying_and_ending(&filter), &[]);
         let script = edge.table.script(&[(chain_name(target), chain)].into(), &[], true);
         nft(&["--file", "-"], &script.join("\n")).await.unwrap();
         for length in [90, 90, 90, 1400, 1400] {
