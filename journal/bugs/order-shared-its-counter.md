@@ -13,3 +13,7 @@ A posted counter covers a whole target. It doubles alike when the first flood gr
 **Cost.** The filter's chain is written once more, and each reported counter has one more byte.
 
 **Tests.** `an_order_that_is_counted_apart_`, `an_ending_order_counts_apart_only` and `edges/order_ends_over_a_hidden_second_flood`. `an_order_that_shares_a_counter_ends_on_time` holds the posted case.
+
+## What remains
+
+An independent, model-run test of recent fixes found that a rate limit on ICMP brings back a gap of 0.3 s between two orders on UDP (2 of 2 runs). An order is not counted apart if a more lenient match stays, even one that shares no packet with it. Orders that end seconds apart are not told apart either, though nftables could do so. No fix has been tried. `edges/order_ends_beside_a_rate_limit` is expected to fail.
