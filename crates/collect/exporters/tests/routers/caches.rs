@@ -1,7 +1,6 @@
 //! What is blocked, and what windows say, behind flow caches. `MIXES=FIRST..END` runs other seeds than the usual ones.
 
 use floodwall_flow::Format;
-use floodwall_model::Slack;
 
 use crate::cache::{Cache, Export};
 use crate::detector::{blocked_at, crossed_at, evidence};
@@ -63,7 +62,7 @@ pub(crate) fn check_burst(dice: &mut Dice) -> Result<(), String> {
 #[test]
 fn a_steady_caches_records_are_all_evidence_where_they_passed_and_its_windows_are_complete() {
     for_each_seed((0..150).filter(|seed| !CAUTIOUS.contains(seed)), check_steady_records);
-    for_each_seed(CAUTIOUS.into_iter(), |dice| check_records(dice, |slack| slack));
+    for_each_seed(CAUTIOUS.into_iter(), |dice| check_records(dice, 425));
 }
 
 /// The seeds of IPFIX caches whose pauses could hide a step.
@@ -77,11 +76,11 @@ fn known_issue_a_steady_ipfix_caches_records_have_no_caution() {
 }
 
 pub(crate) fn check_steady_records(dice: &mut Dice) -> Result<(), String> {
-    check_records(dice, Slack::cautious)
+    check_records(dice, 0)
 }
 
-/// No record may have any `doubt`.
-fn check_records(dice: &mut Dice, doubt: fn(Slack) -> Slack) -> Result<(), String> {
+/// No record may have slack, or more than so much caution.
+fn check_records(dice: &mut Dice, caution_ms: i64) -> Result<(), String> {
     let (cache, from) = (Cache::draw(dice), WARM + dice.roll(0..20_000));
     let (Export { rig, truth }, _, what) = flood(&cache, dice, from, 6_000);
     let check = || {
@@ -90,7 +89,8 @@ fn check_records(dice: &mut Dice, doubt: fn(Slack) -> Slack) -> Result<(), Strin
             let record = truth[flow.number].0;
             let off = (flow.start - record.start).abs().max((flow.end - record.end).abs());
             if !flow.is_evidence
-                || doubt(flow.slack).ms() > 0
+                || flow.slack.ms() > 0
+                || flow.slack.cautious().ms() > caution_ms
                 || flow.packets != record.packets
                 || off > exact
             {

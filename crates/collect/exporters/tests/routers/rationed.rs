@@ -134,6 +134,27 @@ fn missed_after_pulses(
 }
 
 #[test]
+fn pulses_hide_no_later_flood_if_the_agent_sends_between_them() {
+    let mut missed = Vec::new();
+    for (gap, until) in [(200, 18_000), (500, 18_000), (300, 40_000)] {
+        for after in [500, 1_500, 3_000, 4_500, 6_000, 9_000] {
+            for (rate, length) in [(400, 2_000), (300, 1_000)] {
+                let (mut rig, from) = (Rig::with(Format::Sflow, |router| router.period = 10), until + after);
+                for now in rig.now..from + length + 3_000 {
+                    let (router, is_pulse) = (rig.router(), (now - FROM) % (gap + 30) >= gap);
+                    let usual = if (FROM..until).contains(&now) { 6 * usize::from(is_pulse) } else { 1 };
+                    router.others = if now % 10 < 5 { usual } else { 0 };
+                    router.per_second = Some(if (from..from + length).contains(&now) { rate } else { 0 });
+                    rig.run_to(now + 1);
+                }
+                missed.extend(blocked_at(evidence(&rig), 200.0).is_none().then_some((gap, after, rate)));
+            }
+        }
+    }
+    assert_eq!(missed, []);
+}
+
+#[test]
 fn traffic_that_has_come_in_pulses_hides_no_later_flood() {
     assert_eq!(missed_after_pulses((300, 1_000), true, true), []);
     for is_victims in [false, true] {
@@ -148,6 +169,12 @@ fn traffic_that_has_come_in_pulses_hides_no_later_flood() {
 #[should_panic(expected = "left: [(500, 18000, 500), (500, 18000, 1500)]")]
 fn known_issue_an_agents_burst_just_after_long_gaps_in_its_traffic_is_blocked() {
     assert_eq!(missed_after_pulses((300, 1_000), false, true), []);
+}
+
+#[test]
+#[should_panic(expected = "left: [(500, 18000, 500), (500, 18000, 1500)]")]
+fn known_issue_an_agents_burst_just_after_long_gaps_with_no_counters_is_blocked() {
+    assert_eq!(missed_after_pulses((300, 1_000), false, false), []);
 }
 
 #[test]
