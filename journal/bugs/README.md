@@ -369,6 +369,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A former GoBGP gave its last tenth to nobody](former-gobgp-keeps-no-last-tenth.md)
 - [Fragments passed a `dns` filter](fragments-passed-a-dns-filter.md)
 - [Small fragments, and packets with no flags, passed their rule behind flow caches](flow-caches-blur-a-flood.md)
+- [A sampled SYN flood of mixed lengths got all of TCP dropped](sampled-syn-flood-took-all-tcp.md)
 - [A FlowSpec rule on icmp missed the other family's number](icmp-of-the-other-family.md)
 - [Rules said `installed` while the routers had nothing](installed-while-nothing-is-dropped.md)
 - [With no enforcer left, rules said `installed`](installed-with-no-edge.md)

@@ -20,4 +20,4 @@ Doubting every router's ports would need no such knowledge. It was not built, si
 
 The fix assumed that sampling always gives packets with no flags some records of their own. An independent, model-run test refuted that with five large flows behind pmacct at 1 in 10. Their records all say SYN, and 4,000 of 5,000 packets a second pass, as they did before the fix (`matches/flagless_packets_pass_in_fat_sampled_flows`). A pure SYN flood in those flows has the same records, so doubting them would drop more of its target's TCP.
 
-The fix also doubts a sampled flow whose mean length is not whole, so a pure SYN flood of mixed lengths gets all of TCP dropped.
+The fix at first also doubted a sampled flow whose mean length is not whole, which [has been undone](sampled-syn-flood-took-all-tcp.md).

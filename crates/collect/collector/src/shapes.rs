@@ -94,7 +94,8 @@ pub(crate) fn shape_of(record: &Record, class: Class, link: Link, rate: u32) -> 
 
     let mean = (bytes as i64 as f32 / packets as i64 as f32 + 0.5) as u16;
     let length = select_unpredictable(given.has(Given::IP_BYTES), mean, record.ip_length);
-    let is_even = (u64::from(mean).wrapping_mul(packets) == bytes) & (rate > 1) & !record.is_sampled_whole;
+    let is_sampled = (rate > 1) & !record.is_sampled_whole;
+    let is_even = (u64::from(mean).wrapping_mul(packets) == bytes) & is_sampled;
     let blend = select_unpredictable(is_even, Blend::Even, Blend::Uneven);
 
     let is_stated = given.has(Given::FRAGMENT);
@@ -117,6 +118,7 @@ pub(crate) fn shape_of(record: &Record, class: Class, link: Link, rate: u32) -> 
         fragment,
         tracks_fragments: given.has(Given::DATAGRAMS_PORTS) & has_ports & !(has_flags & (packets == 1)),
         blend: select_unpredictable(packets > 1, blend, Blend::Single),
+        has_unsampled_flags: has_flags & (packets > 1) & !is_sampled,
         interface: Some(record.input),
     })
 }
@@ -183,6 +185,12 @@ mod tests {
             (Some(1500), Blend::Even, Fragment::Likely),
         ];
         assert_eq!(seen, expected);
+    }
+
+    #[test]
+    fn a_lone_flag_is_believed_of_a_sampled_flow_whatever_its_lengths() {
+        let syns = |rate| ipfix(&[(4, 6), (6, 2), (2, 3), (1, 181), (34, rate)]);
+        assert_eq!([10, 1].map(|rate| syns(rate).common_flags()), [2, 0]);
     }
 
     #[test]
