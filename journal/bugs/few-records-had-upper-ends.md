@@ -14,4 +14,4 @@ Ignoring gaps after a flood's last known second would give most records upper en
 
 ## What remains
 
-An independent, model-run test of recent fixes found a case in which nothing is lost. One restart of an nftables enforcer, 20 s after the flood, removes every upper end (3 of 3 runs). The kernel kept its counters, and a pulse would have raised them, so the argument does not cover it. No fix has been tried. `edges/enforcers_restart_takes_the_upper_ends` is expected to fail.
+An independent, model-run test of recent fixes found a case in which nothing is lost. One restart of an nftables enforcer, 20 s after the flood, removes every upper end (3 of 3 runs). The kernel kept its counters, and a pulse would have raised them, so the argument does not cover it. No fix has been tried. `edges/enforcers_restart_takes_the_upper_ends` is expected to fail. On an overloaded machine its control had no upper ends either in one run, which counted 3,176 of 3,200 packets. That was not traced.

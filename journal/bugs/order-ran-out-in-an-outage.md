@@ -14,4 +14,4 @@
 
 ## What remains
 
-An independent, model-run test of recent fixes found that a flood which only nftables' counters show passes for 0.2 s, if all controllers are killed 2.5 s before the order's end and return 3 s after it (2 of 2 runs). By the code, the order has had its notice by then, so it ends before the empty account has any counters. No fix has been tried. `edges/order_ends_in_an_outage` is expected to fail.
+An independent, model-run test of recent fixes found that a flood which only nftables' counters show passes for 0.2 s, if all controllers are killed 2.5 s before the order's end and return 3 s after it (2 of 3 runs). By the code, the order has had its notice by then, so it ends before the empty account has any counters. No fix has been tried. `edges/order_ends_in_an_outage` is expected to fail.
