@@ -71,4 +71,6 @@ with Cluster(collectors=2) as cluster:
     saved, high = excess("/minutes", range(minute, minute + 60))
 wrong = {host: [high[host] for answer, high in windows if answer["status"] == "complete" and host in high] for host in ROUTERS}
 wrong = {host: f"{len(cases)}, such as {cases[0]}" for host, cases in wrong.items() if cases}
+if len(windows) < 50 and not (wrong or high):
+    rig.broken(f"only {len(windows)} of 57 windows could be judged")
 rig.finish(not wrong and not high, f"(counted, sent) in complete windows that are too high: {wrong}; in the {saved['status']} minute, saved {saved['saved']}: {high}")
