@@ -23,9 +23,9 @@ A model-run reading of 0.6.0 found 71 places where the manual, the brief and the
 | A failure is said never to cost a right answer | It is open, and in the known issues. |
 | A clock step is followed in 5 s, or 25 | It is open, and in the known issues. |
 | An unrelated router holds a total's rules | It is open, and in the known issues. |
-| Long flows that expire in turn are blocked | It is open, and in the known issues. |
-| The help on renewed tokens | It is open, and in the known issues. |
-| The help on what a pause stops | It is open, and in the known issues. |
+| Long flows that expire in turn are blocked | [A reading](known-issues-of-0.6.0.md) accepted that two situations cannot be told apart. |
+| The help on renewed tokens | The help's words were mended. |
+| The help on what a pause stops | The help's words were mended. |
 | An old disk sends a filter in a pause | It is open, and in the known issues. |
 | The guarantees omitted lifted filters | The manual's words were mended. |
 | A failed FastNetMon call is not repeated | The manual's words were mended. |
@@ -64,7 +64,7 @@ A model-run reading of 0.6.0 found 71 places where the manual, the brief and the
 | The assumptions on disks, clocks and paths | It is a stated part of the design. |
 | Export can be forged, though metrics now need a token | It is a stated part of the design. |
 | Flow caches cannot meet 3 s, and their load is unmeasured | It is open, and in the known issues. |
-| Complete windows are low after unseen loss | It is open, and in the known issues. |
+| Complete windows are low after unseen loss | [A reading](known-issues-of-0.6.0.md) accepted that two situations cannot be told apart. |
 | The stale banner's limit is not given as 5 s | The manual's words were mended. The page raises it at 4 s, and `browser.test.js` holds it to 5 s. |
 | Blackholes and returning sessions drop trusted sources | [Earlier readings](known-issues-since-0.5.0.md) accepted the FlowSpec gap as unavoidable. |
 | An upgrade from before 0.6.0 can open parts of rules | It is not settled. |

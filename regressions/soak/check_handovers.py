@@ -122,7 +122,7 @@ class Checker:
                 self.expect(old[0] == rule_id if old else action == "block" and rule_id not in used, "R1: a rule's id changed or came back", at, entry)
                 used.add(rule_id)
                 if action == "block":
-                    kept = old[1] if old and not authors[number]["body"]["replace"] else frozenset()
+                    kept = old[1] if old and number in authors and not authors[number]["body"]["replace"] else frozenset()
                     rules[target] = (rule_id, kept.union(entry["subject"].split(": ")[1].split()[0].rstrip(",").split(",")))
             elif action == "add-token":
                 tokens.add(entry["subject"].split()[0])

@@ -382,6 +382,12 @@ fn the_end_of_an_attack_gives_its_recorded_peak_and_not_the_rate_that_proved_it(
         let (_, attacks) = cluster.get("controller-0", "/api/v1/attacks");
         (attacks["attacks"][0]["totals"]["peak"]["packets"].as_u64()? > 5 * proved).then_some(())
     });
+    // Records that were read after the withdrawal would raise an alert, and that would keep the incident open.
+    let stopped = floodwall_traffic::wall_clock().epoch();
+    eventually("the flood's last records to be read", || {
+        let (_, latest) = cluster.get("controller-0", "/api/v1/windows/latest?by=customer");
+        (latest["epoch"].as_i64()? > stopped + 10).then_some(())
+    });
     withdraw(&cluster, "controller-0", id);
 
     let peak = |headline: &str| {

@@ -109,6 +109,7 @@ impl Owners {
                 ));
             }
         }
+        self.may_be_cut = !source.text.ends_with(['\r', '\n']);
         let (mut unowned, mut tenants) = (0, BTreeMap::new());
         for record in records(source, layout.delimiter) {
             let (span, record) = record?;
@@ -149,7 +150,8 @@ impl Owners {
                 }
                 parse_name(customer).and_then(|name| self.add(name, prefix)).map_err(failure)?;
             } else if layout.has_tenants {
-                if !prefix.is_empty() {
+                let is_cut = self.may_be_cut && span.end >= source.text.len();
+                if !prefix.is_empty() && !is_cut {
                     parse_network(prefix).map_err(failure)?;
                 }
                 unowned += 1;
@@ -167,7 +169,6 @@ impl Owners {
         );
         self.notes
             .extend((unowned > 0).then(|| format!("prefixes that have no tenant are left out ({unowned})")));
-        self.may_be_cut = !source.text.ends_with(['\r', '\n']);
         Ok(())
     }
 }
