@@ -80,3 +80,20 @@ The machine waited 25, 2, 7 and 38 s for its host's processors in the earlier bu
 By the medians, the three replicas took 0.57 cores before and 0.60 after, and the largest took 235 and 263 MiB. A hold goes by what a replica was using, so a build that uses more may also get a larger ration.
 
 The manual's earlier figures for seeds 1 to 3 came from an older build. They were 1,099, 636 and 629 ms at p50, 9,586, 3,706 and 2,386 at p99, and 10,940, 4,487 and 3,235 at the longest, with 69, 9 and 1 late floods.
+
+## Half the carrier, with the later fixes
+
+0.6.0 took turns with commit fd5a312f by the first method above, with seeds 1, 2 and 3. Each run followed that build's [runs on real packets](surely-stopped.md#real-packets).
+
+| `--preset carrier --scale 0.5 --seconds 24` | 0.6.0 | fd5a312f |
+| --- | --- | --- |
+| wrong answers | none | none |
+| time to block, p50 | 521, 531, 523 | 525, 529, 526 |
+| p99 | 669, 659, 670 | 681, 652, 675 |
+| longest | 1,245, 835, 1,366 | 1,014, 1,080, 971 |
+| M records a CPU-second | 0.48, 0.44, 0.49 | 0.44, 0.43, 0.44 |
+| the cluster's cores | 12.36, 13.46, 12.25 | 13.64, 13.99, 13.74 |
+| the cluster's MiB, with shared pages once | 5,234, 5,242, 5,280 | 5,506, 5,658, 5,485 |
+| seconds waited for the host, in the whole turn | 10, 29, 1 | 7, 5, 4 |
+
+The time to block has not changed. By the medians, the fixes now cost 11% more processor time and 5% more memory, and both lie outside the range of 0.6.0. Which fixes cost that was not traced.

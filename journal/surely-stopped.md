@@ -57,6 +57,21 @@ The account compares the export that a filter should hit with what the edges dro
 
 A second seed ran beside other tests on the same five cores. All of its 160 floods were stopped too, but the slowest took 9, 3, 6 and 2 s. Whether the load explains that was not checked.
 
+Later, 0.6.0 took three turns with commit fd5a312f on 32 AMD EPYC cores that ran nothing else. Each turn ran both seeds behind all four exporters side by side, on four cores each. Each cell has the three runs of seed 1, and then those of seed 2. A flood ends after 40 s.
+
+| exporter | build | under the limit within 3 s, of 240 | slower, of 40 | the last second over the limit |
+| --- | --- | --- | --- | --- |
+| softflowd, unsampled | 0.6.0 | 158 | 12, 13, 10; 16, 16, 15 | 40 in all |
+| | fd5a312f | 238 | 0, 0, 0; 1, 1, 0 | 2, 2, 2; 5, 5, 2 |
+| softflowd, 1 in 3 | 0.6.0 | 203 | 5, 7, 4; 7, 7, 7 | 40 in all |
+| | fd5a312f | 240 | none | 2 in all |
+| pmacct's IPFIX, unsampled | 0.6.0 | 165 | 11, 11, 11; 14, 13, 15 | 40 in all |
+| | fd5a312f | 234 | 1, 0, 3; 1, 0, 1 | 4, 3, 10; 4, 3, 4 |
+| pmacct's sFlow, 1 in 2 | 0.6.0 | 240 | none | 1, 1, 1; 1, 2, 1 |
+| | fd5a312f | 240 | none | 1, 1, 1; 1, 2, 2 |
+
+The promised 3 s run from the records' arrival, but the script counts from the first packet, and a cache adds a second or two. So the five floods of 4 s and the two of 5 s may or may not have been late. **The one that was over its limit in its tenth second broke the promise.** It was seed 1's second flood on 198.18.19.7. Whether it was blocked late or leaked afterwards was not traced.
+
 ## Two attempts that are not in the product
 
 Other rules have since mended [the matches](matches-that-leak.md#the-rules-in-use) and [the totals](bugs/total-blocked-too-many-hosts.md).
