@@ -74,6 +74,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 [What is a sample](../what-is-a-sample.md) has the design.
 
+- [A collector keeps a replaced rate, or forgets a good one](rates-after-cuts-and-empty-disks.md)
 - [An announced rate was never forgotten](announced-rates-never-lapsed.md)
 - [An IPv6 extension header was taken for a protocol](extension-header-as-protocol.md)
 - [A router with no ports got its UDP floods blocked as fragments only](no-ports-taken-for-fragments.md)
@@ -98,6 +99,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 [Dual export](../dual-export.md) and [declared routers](../declared-routers.md) have the design.
 
+- [Resent and filtered copies are misjudged](resent-copies-are-judged-anew.md)
 - [A drain or a retirement trusted a copy with no IPv6](drain-trusts-a-copy-without-ipv6.md)
 - [A collector could be retired where its drain was refused](retirement-trusted-what-a-drain-did-not.md)
 - [Routers that see the same senders in turn were taken for copies](routers-in-turn-taken-for-copies.md)
@@ -133,6 +135,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 [Choosing a rule](../choosing-a-rule.md) has the design.
 
+- [Mean lengths hide a carpet behind its hosts' matches](mean-lengths-hide-a-carpet.md)
+- [A total picks a subnet for a flood that has moved](total-picks-a-subnet-for-a-moved-flood.md)
 - [Usual traffic stepped a rule up to a blackhole](usual-traffic-stepped-a-rule-up.md)
 - [Holding detection to a plain reference](detection-against-a-reference.md)
 - [A cache's first 50 ms of host floods were taken for a carpet](first-scan-taken-for-a-carpet.md)
@@ -591,6 +595,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 [Plans](../plans.md) and [the customer file](../customer-file.md) have the design.
 
+- [A row that is listed in pieces stays split, or loses its limits](rows-in-pieces-lose-their-limits.md)
 - [The number of an abandoned plan passed as a base](abandoned-plan-number-as-a-base.md)
 - [A reload whose client had gone was made later](abandoned-reload.md)
 - [A change that left the plan alone was lost](change-with-no-revision.md)

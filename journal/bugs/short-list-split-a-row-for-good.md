@@ -11,3 +11,5 @@
 **Cost.** The file has one comment for each piece. Pieces that 0.6.0 made have none, and stay. An empty row that is missing whole leaves no comment, so its prefixes are new when they return.
 
 **Tests.** `a_row_that_a_short_list_split` and the seeded `after_short_lists_a_whole_one` in `crates/base/config`. Both failed first. The second also found a row that stayed split after another customer's part of it had been missing.
+
+An independent, model-run test found that the fix let `--keep-others` bring back the row of a customer that the list did not name, and with it addresses that the customer had given up. Only a named customer's row returns now, as `a_list_that_does_not_name_a_customer_brings_back_none_of_its_rows` shows.

@@ -52,7 +52,7 @@ pub fn sync_rows(source: &SourceFile, mut owners: Owners, keeps_others: bool) ->
         }
     }
     for (prefix, row) in file.comments() {
-        if returns_in_pieces(*prefix, &row.customer, &file, &owners) {
+        if owners.named.contains(&row.customer) && returns_in_pieces(*prefix, &row.customer, &file, &owners) {
             owners.by_prefix.insert(*prefix, row.customer.clone());
         }
     }

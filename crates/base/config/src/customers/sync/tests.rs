@@ -298,3 +298,13 @@ fn a_row_that_a_short_list_split_is_whole_again_but_for_the_operators_rows() {
         assert_eq!(prefixes(&text), ["10.0.0.0/22", "10.0.0.0/24", "10.0.1.0/24"], "{text}");
     }
 }
+
+#[test]
+fn a_list_that_does_not_name_a_customer_brings_back_none_of_its_rows() {
+    let lists = ["a,10.1.0.0/23\na,10.1.2.0/24\n", "b,10.2.0.0/24\nb,10.1.3.0/24\n", "b,10.2.0.0/24\n"];
+    let file = "customer,prefix,host_pps\na,10.1.0.0/22,200k\nb,10.2.0.0/24,1M\n".to_string();
+    let text = lists
+        .iter()
+        .fold(file, |file, rows| sync_with(&file, &format!("customer,prefix\n{rows}"), true).text);
+    assert_eq!(prefixes(&text), ["10.1.0.0/23", "10.1.2.0/24", "10.2.0.0/24"], "{text}");
+}
