@@ -103,9 +103,13 @@ test("no outcome is cut off and no main panel shrinks at 1280 px, and a phone sh
   assert.equal(await preview.locator(".body", { hasText: "Outcome" }).evaluate(isCut), false);
   const { id, incident } = await listed("rules", "customer");
   for (const view of ["health", `attack?id=${id}`]) {
-    const panels = (await signedIn(view)).locator(".panel.main");
-    await panels.first().waitFor();
-    assert.ok(await panels.evaluateAll((all) => all.every((panel) => panel.clientHeight > 150)), view);
+    const page = await signedIn(view);
+    await page.locator(".panel.main").first().waitFor();
+    // They are found and measured in one step, since a panel that a redraw has replaced has no height.
+    const heights = await page.evaluate(() =>
+      [...document.querySelectorAll(".panel.main")].map((panel) => panel.clientHeight),
+    );
+    assert.ok(heights.length > 0 && Math.min(...heights) > 150, `${view}: ${heights.join(", ")}`);
   }
   for (const [view, shown] of [
     ["attacks", ".choice a"],
