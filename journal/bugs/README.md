@@ -135,6 +135,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 [Choosing a rule](../choosing-a-rule.md) has the design.
 
+- [A total's waiting picks piled up](waiting-picks-piled-up.md)
+- [A replica that was held up gave host floods their subnet](held-replica-blocked-a-subnet.md)
 - [Mean lengths hide a carpet behind its hosts' matches](mean-lengths-hide-a-carpet.md)
 - [A total picks a subnet for a flood that has moved](total-picks-a-subnet-for-a-moved-flood.md)
 - [Usual traffic stepped a rule up to a blackhole](usual-traffic-stepped-a-rule-up.md)
