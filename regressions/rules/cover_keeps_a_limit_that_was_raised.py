@@ -19,5 +19,5 @@ with Cluster(settings={"budget": 10 if CONTROL else 1}) as cluster:
         broken("no rule")
     cluster.must("/reload", {"customers": CUSTOMERS.replace("200k,1M", "2M,10M"), "based_on": cluster.must("/plans")["version"]})
     gone = wait_for(lambda: not cluster.held(), 100, 0.5)
-    held = [rule["live"]["held"] for rule in cluster.rules().values()]
+    held = [rule["live"]["held"] if rule["live"] else rule["state"] for rule in cluster.rules().values()]
 finish(gone is not None and gone < 75, f"the filters went {took(gone, 100)} {held}")
