@@ -11,3 +11,5 @@
 **Cost.** A drain is refused for about ten seconds after such stamps first show, and while the other collector loses datagrams most of the time. Copies that stamp differently and have under ten senders must be declared.
 
 **Tests.** `crates/collect/collector/tests/streams/stand_ins.rs`, and `regressions/ops/drain_trusts_a_copy_without_ipv6.py`.
+
+**What remains.** A replica that has compared nothing yet names no collector, and that is taken for a whole copy. So a drain just after all aggregators have restarted together is accepted. A restart of one at a time is safe. No fix has been tried: replicas should name the copies that they have found whole. `regressions/ops/drain_just_after_the_aggregators_restart.py` is expected to fail.

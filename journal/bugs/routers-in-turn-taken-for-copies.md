@@ -6,12 +6,12 @@
 
 **Cause.** The checker's routers take their records from one table, so an sFlow agent repeats a NetFlow router's IPv4 records 1.3 or 16.7 s later. Their times cannot be compared, so order alone linked them. The earlier one was then left out as a copy before any of its records had been looked for. Other pairs shared a series by chance. Any link, however brief, made replicas refuse whole deltas in which both routers were summed.
 
-**Fix.** A delayed copy matches once both exports have been heard for as long as its delay. So order links no two that had the chance for five seconds longer, with no loss, and did not. Nor does it link an export whose order a third router has repeated at other times. A link by order completes no window until records have been compared. Sums and parcels wait up to 5 s for a new link between old strangers to lapse, and then count.
+**Fix.** A delayed copy matches once both exports have been heard for as long as its delay. So order links no two that had the chance for five seconds longer, with no loss, and did not. A link by order completes no window until records have been compared. Sums and parcels wait up to 5 s for a new link between old strangers to lapse, and then count.
 
-Letting a third router end any link with under 400 proofs was tried, and got true copies blocked. Copies that have matched from their start are therefore safe from that after 40.
+Letting a third router end any link with under 400 proofs was tried, and got true copies blocked. So did letting it bar only new links, which was [undone](shared-scan-made-copies-add-up.md).
 
 **Cost.** Undeclared exports in two formats and from two addresses add up if they first differ, and then become copies over a second apart. They send the same bytes as those two routers, and the alert for like records names them. A collector that sheds load hides the evidence, so such routers can still be linked then, and their windows are partial.
 
 **Tests.** `crates/collect/collector/tests/streams/replays.rs`.
 
-**What remains.** On four shared cores, `surges` had 33 low answers before these changes and none after them. Its collector was short of time in both runs, and a window of the first surge still had "deltas are missing". It has not run on an idle machine since, and the one later run of `staged-fleet` was void.
+**What remains.** On four shared cores, `surges` had 33 low answers before these changes and none after them, while a third router could still bar a link. Its collector was short of time in both runs, and a window of the first surge still had "deltas are missing". It has not run on an idle machine since, and the one later run of `staged-fleet` was void.

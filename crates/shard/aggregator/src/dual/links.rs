@@ -3,8 +3,8 @@
 //! Routers in one flood often report the very same record, so one match shows little. Between kin it is enough to have
 //! their parcels compared. Any other two feeds are proved copies only by a whole series of varied records with the same times.
 //! Where their times cannot be compared, the order must be a random one. Senders that take turns, which two routers may both
-//! see, show themselves by a series that comes again, there or at any
-//! third router. Many single records (`singles`) link two feeds too, but prove nothing.
+//! see, show themselves by a series that comes again. What a third router has seen does not count, since copies see it too.
+//! Many single records (`singles`) link two feeds too, but prove nothing.
 //!
 //! Two routers can share a series now and then, but copies share some in every tick. So unless loss or a long delay explains why
 //! no more have come, a link between strangers lasts only as long as its proof.
@@ -170,7 +170,7 @@ pub(super) struct Links {
     links: BTreeMap<(Feed, Feed), Since>,
     /// How many matches have not linked a pair, and when the last came.
     alike: BTreeMap<(Feed, Feed), (u16, Instant)>,
-    /// When each pair last had one series at different times. A feed is paired with itself when it had one with any other.
+    /// When each pair last had one series at different times.
     in_turn: BTreeMap<(Feed, Feed), Instant>,
 }
 
@@ -228,11 +228,10 @@ impl Links {
                 match (clue, agrees) {
                     (_, Some(false)) if other.kin == kin => {}
                     (_, Some(false)) => {
-                        self.in_turn.extend([pair, (feed, feed), (other, other)].map(|it| (it, now)));
-                        is_news |=
-                            self.handle_repeat(pair) | self.end_tentative(feed) | self.end_tentative(other);
+                        self.in_turn.insert(pair, now);
+                        is_news |= self.handle_repeat(pair);
                     }
-                    (_, None) if self.has_fixed_order(pair) => is_news |= self.handle_repeat(pair),
+                    (_, None) if self.in_turn.contains_key(&pair) => is_news |= self.handle_repeat(pair),
                     (_, None) if self.is_too_late(pair, lag) => {
                         is_news |= self.handle_repeat(pair);
                         self.note_alike(pair, now);
@@ -351,19 +350,6 @@ impl Links {
             self.strangers.former_copies.insert(pair);
         }
         self.links.remove(&pair).and(self.links.remove(&(pair.1, pair.0))).is_some()
-    }
-
-    /// Whether their order proves nothing. A third router shows that too, but cannot part two that are linked for good.
-    fn has_fixed_order(&self, (one, other): (Feed, Feed)) -> bool {
-        let is_in_turn = |one, other| self.in_turn.contains_key(&(one, other));
-        is_in_turn(one, other)
-            || (!self.are_linked(one, other) && (is_in_turn(one, one) || is_in_turn(other, other)))
-    }
-
-    /// Returns whether the feed had any such links.
-    fn end_tentative(&mut self, feed: Feed) -> bool {
-        let others: Vec<_> = self.tentative(feed).collect();
-        others.into_iter().fold(false, |is_news, other| self.unlink((feed, other)) | is_news)
     }
 
     /// The feeds to which only order has linked this one, either just now or after each had had records of its own.
