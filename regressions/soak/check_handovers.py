@@ -1,4 +1,4 @@
-"""Checks a record that handovers.py made.   usage: python3 check_handovers.py DIR [-v]
+"""Checks a record that handovers.py made.   usage: python3 check_handovers.py DIR [-v] [WORD]
 
 Prints what was checked for each promise, then each kind of breach with its first examples and the faults around them.
 Wrong answers count under any fault, and late ones only where no recorded fault excuses them. It exits 1 on any breach.
@@ -9,35 +9,16 @@ import collections
 import functools
 import ipaddress
 import itertools
-import json
 import sys
 
+from promises.tally import NEVER, ZERO, Tally, add, load, vector
+
 ALL = ["tcp", "udp", "icmp", "gre", "esp", "other"]
-NEVER = float("inf")
 
 
-def load(folder, name):
-    with open(f"{folder}/{name}.jsonl") as file:
-        return [json.loads(line) for line in file if line.endswith("\n")]
-
-
-def vector(count):
-    return count["records"], count["packets"], count["bytes"]
-
-
-def add(a, b):
-    return a[0] + b[0], a[1] + b[1], a[2] + b[2]
-
-
-ZERO = (0, 0, 0)
-
-
-class Checker:
+class Checker(Tally):
     def __init__(self, folder):
-        with open(folder + "/run.json") as file:
-            self.run = json.load(file)
-        self.begin, self.faults = self.run["begin"], load(folder, "faults")
-        self.calls = sorted(load(folder, "clients-ledger") + load(folder, "clients-traffic"), key=lambda call: call["sent"])
+        super().__init__(folder)
         traffic = load(folder, "traffic")
         self.truth = {it["epoch"]: it for it in traffic if it["kind"] == "truth"}
         self.looks, last = collections.defaultdict(list), {}
@@ -47,17 +28,6 @@ class Checker:
             if last[look["edge"]] is not None:
                 self.looks[look["edge"]].append((look["sent"], look["got"], last[look["edge"]]))
         self.drops = [it for it in traffic if it["kind"] == "drops"]
-        self.suppressions = collections.defaultdict(list)
-        self.checked, self.breaches = collections.Counter(), collections.defaultdict(list)
-
-    def ok(self, *ops):
-        return [call for call in self.calls if call["op"] in ops and call["code"] == 200]
-
-    def expect(self, holds, promise, at, detail):
-        self.checked[promise.split(":")[0]] += 1
-        if not holds:
-            self.breaches[promise].append((at, detail() if callable(detail) else detail))
-        return holds
 
     def faults_in(self, start, end, role=None, group=None, node=None, linger=0):
         """A cut of one node touches those on its other side too, so callers ask for roles widely."""
@@ -438,21 +408,10 @@ class Checker:
 
 def main(folder):
     checker = Checker(folder)
-    for step in (checker.ledger, checker.plans, checker.windows, checker.minutes, checker.floods, checker.attacks):
+    for step in (checker.ledger, checker.plans, checker.windows, checker.minutes, checker.floods, checker.attacks, checker.returns):
         step()
-    for fault in checker.faults:
-        checker.expect(fault["is_back"], "N1 N2: a node did not come back", fault["ended"], fault)
-    print(f"{len(checker.calls)} requests {dict(collections.Counter(call['code'] for call in checker.calls))}, {len(checker.faults)} faults, "
-          f"{len(checker.run['floods'])} floods, {len(checker.acks)} acknowledged writes, slowest block {max(checker.times, default=0):.2f} s")
-    print("checked:", ", ".join(f"{promise} x{count}" for promise, count in sorted(checker.checked.items())))
-    for promise, cases in sorted(checker.breaches.items()):
-        print(f"\n{promise} ({len(cases)})")
-        for at, detail in cases[::max(1, len(cases) // (12 if "-v" in sys.argv else 3))][:12]:
-            print(f"  at {at - checker.begin:.1f}: {str(detail)[:600]}")
-            near = [f"{it['kind']} {'+'.join(it['nodes'])} {it['began'] - checker.begin:.1f}..{it['ended'] - checker.begin:.1f}" for it in checker.faults_in(at - 8, at + 3)]
-            print("      faults: " + "; ".join(near))
-    print(f"{sum(map(len, checker.breaches.values()))} breaches of {len(checker.breaches)} kinds")
-    return int(bool(checker.breaches))
+    print(checker.summary())
+    return checker.report(sys.argv[2:])
 
 
 if __name__ == "__main__":

@@ -10,7 +10,8 @@ import ipaddress
 import json
 import sys
 
-from check import NEVER, group_of, is_hit, load, ordered_ports
+from promises.record import group_of, is_hit, ordered_ports
+from promises.tally import NEVER, load
 
 STEP = 0.5
 network = functools.cache(ipaddress.ip_network)

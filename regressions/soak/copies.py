@@ -18,12 +18,12 @@ import sys
 import threading
 import time
 
-import check
 import history_rig
 import load
-from check import LIMIT
 from history_rig import RATE, sleep_until
 from load import MARGIN, TICK
+from promises import tally
+from promises.record import LIMIT, group_of
 
 CALM, SERVICE = 45, ("tcp", 50000, 443, 16, 500)
 # Varied records in a tick.
@@ -111,7 +111,7 @@ def clients(cluster, folder, run):
 def judge(folder):
     with open(folder + "/run.json") as file:
         run = json.load(file)
-    begin, calls, faults, truth = run["begin"], check.load(folder, "clients"), check.load(folder, "faults"), {it["epoch"]: it for it in check.load(folder, "traffic")}
+    begin, calls, faults, truth = run["begin"], tally.load(folder, "clients"), tally.load(folder, "faults"), {it["epoch"]: it for it in tally.load(folder, "traffic")}
     looks, breaches, final, owed = [it for it in calls if it["op"] == "filters"], collections.defaultdict(dict), {}, 0
     late = lambda first, end: max(truth.get(it, {"late": 0})["late"] for it in range(int(first), int(end) + 1))
     true = lambda name, first, end: sum(truth[it]["packets"].get(name, 0) for it in range(first, end) if it in truth)
@@ -145,8 +145,8 @@ def judge(folder):
         for target, at in floods.items():
             away = {node for fault in faults if fault["began"] < at + 4 and at < fault["healthy"] + 4 for node in fault["nodes"]}
             heard = [f"collector-{path['collector']}" not in away and not any(a - 4 < at - begin < b + 2 and lossy == index for a, b, lossy in it["losses"]) for index, path in enumerate(it["paths"])]
-            if (all if it["style"] == "halves" else any)(heard) and len(away) == len({*map(check.group_of, away)}) and late(at, at + 3) < 0.15:
-                owed, took = owed + 1, next((look["sent"] for look in looks if target in look["targets"]), check.NEVER) - at
+            if (all if it["style"] == "halves" else any)(heard) and len(away) == len({*map(group_of, away)}) and late(at, at + 3) < 0.15:
+                owed, took = owed + 1, next((look["sent"] for look in looks if target in look["targets"]), tally.NEVER) - at
                 if took > 3.1 + max(path["turn"] for path in it["paths"]):
                     breaches["B13 D1 X8: a flood is blocked late", number][at] = target, round(took, 1)
     for fault in (it for it in faults if not it["is_back"]):
@@ -188,7 +188,7 @@ def main():
         threads = clients(cluster, folder, run)
         time.sleep(8)
         for name in cluster.role("collector") + cluster.role("aggregator") if options.faults != "none" else ():
-            groups.setdefault(check.group_of(name), []).append([name])
+            groups.setdefault(group_of(name), []).append([name])
             cluster.copy_disk(name)
         load.inflict(cluster, load.Record(folder, "faults"), options, groups, begin + options.seconds)
         [thread.join() for thread in threads]

@@ -21,18 +21,18 @@ import sys
 import threading
 import time
 
-import check
 import check_rows
 import history_rig
 import load
 from check_rows import Filters
 from history_rig import RATE, sleep_until
+from promises.record import group_of
 
 CALM, TICK = 95, 0.02
 SERVICES = [("tcp", 50000, 443, 16, 500), ("udp", 50001, 443, 0, 300)]
 VECTORS = [("udp", 37810, 9999, 0, 100), ("udp", 3283, 2222, 0, 560), ("udp", 123, 40000, 0, 468), ("tcp", 41000, 80, 2, 60), ("tcp", 1900, 22, 20, 80), ("icmp", 0, 0, 0, 100)]
 COLUMNS = ["customer", "prefix", "host_pps", "subnet_pps", "prefix_pps", "syn_pps", "udp_pps", "filter", "hold"]
-PROMPT, CACHE = [0, 3], 2  # places in check.ROUTERS: IPFIX, sFlow and NetFlow v9
+PROMPT, CACHE = [0, 3], 2  # places in ROUTERS of promises/record.py: IPFIX, sFlow and NetFlow v9
 
 
 def plan_site(rng, number, begin, until, has_cache):
@@ -155,7 +155,7 @@ def main():
             os._exit(0)
         groups = {}
         for name in cluster.role("controller") + cluster.role("aggregator") if options.faults != "none" else ():
-            groups.setdefault(check.group_of(name), []).append([name])
+            groups.setdefault(group_of(name), []).append([name])
             cluster.copy_disk(name)
         threading.Thread(target=load.inflict, args=(cluster, faults, options, groups, until), daemon=True).start()
         clients(cluster, folder, rng, sites, until, end)

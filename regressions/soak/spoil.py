@@ -13,6 +13,7 @@ import tempfile
 from concurrent.futures import ProcessPoolExecutor
 
 import check
+from promises.tally import load
 
 
 def answers(lines, op):
@@ -65,7 +66,7 @@ SPOILS = [(nothing, "hook", "breaches of"), (wrong_window, "clients-traffic", "a
 
 def is_judged_rightly(case):
     spoil, name, words = case
-    lines = check.load(sys.argv[1], name)
+    lines = load(sys.argv[1], name)
     spoil(lines)
     with tempfile.TemporaryDirectory() as folder:
         with open(f"{folder}/{name}.jsonl", "w") as out:
