@@ -244,6 +244,9 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A restore put an expired blackhole back for a moment](restore-revived-an-expired-order.md)
 - [An order that ran out while nothing could be committed released its flood](order-ran-out-in-an-outage.md)
 - [An ordered step that ran out took the flood's own step with it](ordered-step-took-the-floods-step.md)
+- [Usual traffic earned and held a blackhole](usual-traffic-held-a-blackhole.md)
+- [An unrelated rate limit kept an ending order in a shared counter](rate-limit-kept-an-order-in-a-shared-counter.md)
+- [A drop was refused for packets that were only redirected](drop-refused-under-a-redirect.md)
 - [An expired order stayed for another match's flood](expired-order-stayed.md)
 - [An order that ran out left a whole protocol dropped, or a gap beside another match](order-ended-as-a-whole-protocol.md)
 - [Counters were taken for a flood that they did not prove](counters-taken-for-the-wrong-flood.md)

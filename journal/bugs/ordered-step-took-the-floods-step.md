@@ -14,6 +14,4 @@
 
 ## What remains
 
-An independent, model-run test of recent fixes found that a blackhole of 10 s was still there 68 s after its end (5 of 5 runs). The flood had 190 pps, the usual traffic 140, and `blackhole_pps` was 280. With no order, a flood that shrank to 130 or 190 pps kept its blackhole too (3 of 3). Both were so before this fix.
-
-By the code, the rule is judged as a filter on seconds in which the blackhole hit everything, so usual traffic earns the step. No fix has been tried. `edges/ordered_blackhole_never_ends` is expected to fail.
+Usual traffic could [earn an ordered blackhole's step](usual-traffic-held-a-blackhole.md), which was a bug of its own.

@@ -22,7 +22,13 @@ fn stepping(filter: &Filter, orders: &[Order]) -> Stepping {
         Measure::Match { selector, action: None } => all | selector.classes(),
         _ => all,
     });
-    Stepping { proved: filter.classes, ordered, step: filter.step() }
+    Stepping {
+        proved: filter.classes,
+        ordered,
+        whole: filter.whole(),
+        step: filter.step(),
+        may_divert: false,
+    }
 }
 
 /// The steps that a rule may take in a row. Only a flood, or an order that follows the row, takes the row's.
@@ -76,7 +82,8 @@ pub(crate) fn due_step(
         return Some((nearest(steps, step), Volume::ZERO));
     }
     steps.divert.size().or(steps.blackhole.size())?;
-    let stepping = stepping(&rule.filter, &rule.orders);
+    let may_divert = steps.divert != Threshold::Never;
+    let stepping = Stepping { may_divert, ..stepping(&rule.filter, &rule.orders) };
     let size = |epoch| account.flood_at_least(target, epoch, terms, stepping);
     // What was hit before that is an earlier rule's.
     let first = (now - RECENT_SECONDS).max(rule.acknowledged_at.epoch());

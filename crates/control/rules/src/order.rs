@@ -41,6 +41,14 @@ impl Measure {
         Some(Match { selector, action: action.unwrap_or(by_row) })
     }
 
+    /// Whether it gives way to a diversion, under which `other` would still drop.
+    pub(crate) fn would_redirect(self, other: Self) -> bool {
+        matches!(
+            (self, other),
+            (Self::Match { action: None, .. }, Self::Match { action: Some(Action::Drop), .. })
+        )
+    }
+
     pub fn step(self) -> Mitigation {
         if let Self::Step { step, .. } = self { step } else { Mitigation::Filter }
     }

@@ -142,15 +142,23 @@ impl Edge for Nftables {
     }
 }
 
-/// A filter's matches, with its ending orders apart if they can come last. They then count just what their end would let through.
+/// A filter's matches, with its ending orders apart. They then count just the floods that their end would let through.
+///
+/// That cannot be if one of them takes packets ahead of a more lenient match that answers their flood and stays.
 fn staying_and_ending(filter: &Filter) -> [Vec<Match>; 2] {
     let ordered = filter.manual_matches().zip(filter.ordered());
     let ending = Vec::from_iter(ordered.filter_map(|(it, order)| order.ending_from.and(Some(it))));
-    if let Some(strictest) = ending.iter().map(|it| it.action.allowed_bps()).min() {
+    if !ending.is_empty() {
         let mut rest = filter.clone();
         rest.manual.iter_mut().for_each(|it| Arc::make_mut(it).matches.retain(|it| it.ending_from.is_none()));
-        if rest.matches().map(|it| it.action.allowed_bps()).max().is_some_and(|it| it <= strictest) {
-            return [rest.matches().collect(), ending];
+        let staying = Vec::from_iter(rest.matches());
+        let is_overtaken = |it: &Match| {
+            let bps = it.action.allowed_bps();
+            let mut ahead = ending.iter().filter(|order| order.action.allowed_bps() < bps);
+            bps <= filter.action.allowed_bps() && ahead.any(|order| order.selector.and(it.selector).is_some())
+        };
+        if !staying.is_empty() && !staying.iter().any(is_overtaken) {
+            return [staying, ending];
         }
     }
     [filter.matches().collect(), Vec::new()]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{Filter, Matching, Mitigation, Plan, Time};
+use floodwall_model::{Filter, Matching, Mitigation, Plan, Threshold, Time};
 use ipnet::IpNet;
 
 use crate::policy::{self, Permit};
@@ -39,6 +39,8 @@ impl Ledger {
         let until = block.lasts_seconds.map(|seconds| at.plus_ms(i64::from(seconds) * 1000));
         let before = rule.map_or(&[][..], |rule| &rule.orders);
         let mut orders = if replaces { Vec::new() } else { before.to_vec() };
+        let may_divert = permit.row.escalation.divert != Threshold::Never
+            || orders.iter().any(|it| it.measure.step() == Mitigation::Divert);
         let mut is_in_vain = true;
         for &measure in &block.measures {
             // One that is given again keeps its turn at a full edge.
@@ -46,7 +48,9 @@ impl Ledger {
                 before.iter().find(|old| old.measure == measure).map_or(self.version + 1, |it| it.since);
             let comment = Some(block.comment.clone());
             let new = Order { measure, by: block.by.clone(), comment, since, until, ending_from: None };
-            is_in_vain &= orders.iter().any(|old| old.holds(&new, by_row) && !new.holds(old, by_row));
+            let mut binding =
+                orders.iter().filter(|old| !(may_divert && old.measure.would_redirect(measure)));
+            is_in_vain &= binding.any(|old| old.holds(&new, by_row) && !new.holds(old, by_row));
             if orders.iter().all(|old| !old.always_holds(&new) || new.always_holds(old)) {
                 orders.retain(|old| !new.always_holds(old));
                 orders.push(new);

@@ -247,3 +247,68 @@ fn a_withdrawn_rules_drops_do_not_step_the_next_rule_up() {
     order(&mut rig, "udp dst-port 19", None);
     assert_eq!(step_after(&mut rig, 10, &seen(500)), Filter);
 }
+
+/// A flood with one finer match, in a row that blackholes above 1.4 times the limit.
+fn finely_matched(divert: Threshold) -> Rig {
+    let blackhole = Threshold::Above(limit(14 * LIMIT / 10));
+    let mut rig = accepting(Escalation { divert, blackhole }, Action::Drop);
+    rig.hear(crate::fingerprints::proof(&rig, 1, "udp length 900"));
+    rig.lead();
+    rig
+}
+
+/// A flood of so many tenths of the limit beside usual traffic of seven tenths. A blackhole's counter has both.
+fn beside_usual(tenths: u64, usual: Class, is_counted: bool) -> Second {
+    let (flood, rest) = (tenths * LIMIT / 10, 7 * LIMIT / 10);
+    let second = Second::seen(&[(Class::Udp, flood), (usual, rest)]);
+    let second = if is_counted { second.dropped([Some(flood + rest), Some(0)]) } else { second };
+    Second { hit: vec![(Class::Udp, packets(flood))], ..second }
+}
+
+#[test]
+fn usual_traffic_that_an_ordered_blackhole_drops_does_not_earn_that_step() {
+    for (usual, is_exported) in itertools::iproduct!([Class::Udp, Class::Tcp], [true, false]) {
+        let mut rig = finely_matched(Threshold::Never);
+        order_step(&mut rig, Blackhole, 10);
+        let all = Second { hit: Vec::new(), ..beside_usual(10, usual, true) };
+        let all = if is_exported { all } else { Second::quiet().dropped([Some(17 * LIMIT / 10), Some(0)]) };
+        assert_eq!(step_after(&mut rig, 11, &all), Filter, "{usual:?}");
+        assert_eq!(step_after(&mut rig, 10, &beside_usual(10, usual, false)), Filter, "{usual:?}");
+    }
+}
+
+#[test]
+fn a_blackhole_steps_down_by_what_its_matches_hit_and_not_by_the_usual_traffic() {
+    for (usual, is_counted) in itertools::iproduct!([Class::Udp, Class::Tcp], [true, false]) {
+        let mut rig = finely_matched(Threshold::Never);
+        for (seconds, tenths, step) in [(7, 30, Blackhole), (60, 12, Blackhole), (37, 10, Filter)] {
+            let second = beside_usual(tenths, usual, is_counted);
+            assert_eq!(step_after(&mut rig, seconds, &second), step, "{usual:?}, {tenths}, {is_counted}");
+        }
+        assert_eq!(step_after(&mut rig, 15, &beside_usual(10, usual, false)), Filter);
+    }
+}
+
+#[test]
+fn a_blackhole_stays_while_what_its_matches_spare_may_be_the_flood() {
+    let spared = |count| Second::seen(&[(Class::Udp, count)]);
+    for (second, why) in [
+        (Second { hit: vec![(Class::Udp, packets(LIMIT / 10))], ..spared(3 * LIMIT) }, "over the limit"),
+        (spared(17 * LIMIT / 10), "no replica knows the matches"),
+        (beside_usual(1, Class::Udp, false).dropped([Some(3 * LIMIT), Some(0)]), "hidden"),
+    ] {
+        let mut rig = finely_matched(Threshold::Never);
+        rig.pass(7, &beside_usual(30, Class::Udp, false));
+        assert_eq!(step_after(&mut rig, 50, &second), Blackhole, "{why}");
+    }
+}
+
+/// A diversion's counters hold the usual traffic too, and would step the rule up again.
+#[test]
+#[should_panic(expected = "usual traffic holds the blackhole")]
+fn known_issue_a_blackhole_steps_down_to_a_diversion_by_its_flood_alone() {
+    let mut rig = finely_matched(Threshold::Above(limit(LIMIT / 2)));
+    rig.pass(7, &beside_usual(30, Class::Udp, true));
+    let step = step_after(&mut rig, 50, &beside_usual(10, Class::Udp, true));
+    assert_eq!(step, Divert, "usual traffic holds the blackhole");
+}

@@ -146,6 +146,26 @@ fn an_order_that_is_counted_apart_ends_if_another_stops_its_flood() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the second flood has no match")]
+fn known_issue_an_order_that_ends_seconds_before_another_leaves_no_gap_for_a_hidden_flood() {
+    let mut rig = fingerprinted();
+    order(&mut rig, &["udp length 1400"], Some(20));
+    order(&mut rig, &["udp dst-port 19"], Some(22));
+    rig.pass(21, &counted_apart(4 * LIMIT, 2 * LIMIT));
+    assert!(rig.matches(VICTIM).contains(&"udp length 1400".into()), "the second flood has no match");
+}
+
+#[test]
+#[should_panic(expected = "the second flood has no match")]
+fn known_issue_an_order_leaves_no_gap_for_a_hidden_second_flood_of_one_protocol() {
+    let mut rig = fingerprinted();
+    order(&mut rig, &["udp length 1400"], Some(20));
+    rig.pass(10, &counted_apart(2 * LIMIT, 0));
+    rig.pass(11, &counted_apart(4 * LIMIT, 0));
+    assert_eq!(rig.matches(VICTIM).len(), 2, "the second flood has no match");
+}
+
 /// One counter doubles alike whether the first flood has grown, or a second has come under the order. The first is owed the
 /// order's end, and the second its block from when it is exported.
 #[test]

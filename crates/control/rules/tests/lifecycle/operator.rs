@@ -250,3 +250,22 @@ fn an_order_that_follows_the_row_does_not_take_the_place_of_a_drop() {
     rig.replan(|plan| plan.customers = vec![Row { action, ..row("acme", "10.0.0.0/16") }].into());
     assert_eq!(rig.matches(VICTIM), ["udp src-port 37810", "udp over 8000"]);
 }
+
+#[test]
+fn a_drop_adds_to_an_order_that_follows_the_row_if_a_diversion_can_take_that_ones_place() {
+    let by_size = Escalation { divert: Threshold::Above(limit(100 * LIMIT)), ..Escalation::NONE };
+    for (escalation, is_diverted, is_taken) in
+        [(Escalation::NONE, true, true), (by_size, false, true), (Escalation::NONE, false, false)]
+    {
+        let mut rig = Rig::new();
+        rig.replan(|plan| plan.customers = vec![Row { escalation, ..row("acme", "10.0.0.0/16") }].into());
+        rig.apply(Command::Block(Block::new(net(VICTIM), Class::Udp.into(), None, "ana"))).unwrap();
+        if is_diverted {
+            let measures = vec![Measure::Step { step: Mitigation::Divert, is_forced: true }];
+            rig.apply(Command::Block(Block { measures, ..order("udp", None) })).unwrap();
+        }
+        assert_eq!(rig.apply(Command::Block(order("udp src-port 123", None))).is_ok(), is_taken);
+        assert_eq!(rig.rule(VICTIM).filter.ordered().iter().any(|it| it.action.is_some()), is_taken);
+        assert!(rig.apply(Command::Block(order("udp src-port 123 length 468", None))).is_err());
+    }
+}

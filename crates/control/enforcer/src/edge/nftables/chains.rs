@@ -62,7 +62,8 @@ impl Chain {
             chain.rules.push(format!("{} daddr {{ {} }} return", family(target), except.iter().join(", ")));
         }
         let marked = |matches, mark| in_turn(matches, target).map(move |it| (it, mark));
-        for ((tests, classes, action), mark) in marked(staying, COUNT).chain(marked(ending, ENDING)) {
+        let all = marked(staying, COUNT).chain(marked(ending, ENDING));
+        for ((tests, classes, action), mark) in all.sorted_by_key(|((.., action), _)| action.allowed_bps()) {
             let counter = chain.count(mark, target, classes, cells);
             for test in tests {
                 match action {

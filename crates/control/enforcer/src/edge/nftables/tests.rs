@@ -140,11 +140,19 @@ async fn drops_are_counted_by_cell_and_class_up_to_the_last_before_a_filter_goes
 #[ignore = "needs root and nftables"]
 async fn an_ending_order_counts_apart_only_what_no_match_that_stays_would_hit() {
     let (mut edge, target) = (start().await, net("10.0.0.7/32"));
-    for (action, due) in [(Action::Drop, [3, 2]), (Action::RateLimit { bps: 8000 }, [5, 0])] {
+    let (drop, limit) = (Action::Drop, Action::RateLimit { bps: 8000 });
+    for (by_row, (staying, action), due) in [
+        (drop, ("udp length 90", drop), [3, 2]),
+        (limit, ("udp length 90", limit), [5, 0]),
+        (limit, ("icmp", limit), [0, 5]),
+        // A rate limit that is more lenient than the row answers no flood.
+        (drop, ("udp length 90", limit), [0, 5]),
+    ] {
         let order = |text: &str, action| ManualMatch::new(text.parse().unwrap(), Some(action), 0);
         let ending = ManualMatch { ending_from: Some(1), ..order("udp", Action::Drop) };
-        let manual = Manual { matches: vec![ending, order("udp length 90", action)], ..Manual::default() };
+        let manual = Manual { matches: vec![ending, order(staying, action)], ..Manual::default() };
         let filter = Filter {
+            action: by_row,
             classes: ClassSet::NONE,
             manual: Some(manual.into()),
             ..Filter::dropping("r".into(), target)

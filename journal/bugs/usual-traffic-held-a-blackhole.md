@@ -1,0 +1,17 @@
+# Usual traffic earned and held a blackhole
+
+**Found by** an independent, model-run test of recent fixes.
+
+**How it showed.** A flood had 190 pps, the usual traffic 140, and `blackhole_pps` was 280. A blackhole that was ordered for 10 s was still there 68 s after its end (8 of 8 runs). With no order, a larger flood that shrank to 190 pps kept its blackhole too.
+
+**Cause.** A flood's size is what the rule hits, and a blackhole hits everything.
+
+**Fix.** A blackholed second is sized by the rule's own matches. The lower bound is what the export shows them to hit, or the drops beyond the target's loosest limit. The upper bound leaves out what the export shows them to spare, but no more than a limit that the flood has crossed, so a flood that changes its shape under the blackhole still holds it. Nothing is left out if the replicas report no hit, or lack a sender.
+
+**Cost.** A hidden flood that grows under an ordered blackhole earns that step only one limit's worth later. If it is in between, it is filtered at the order's end, and steps up by its own counter five seconds later.
+
+**Tests.** `usual_traffic_that_an_ordered_blackhole_drops`, `a_blackhole_steps_down_by_what` and `edges/ordered_blackhole_never_ends`. `a_blackhole_stays_while_what_its_matches_spare` holds the other side.
+
+## What remains
+
+A diversion is sized by all of its counters, since they may be a scrubber's. So where the row also diverts, the usual traffic stays in a blackhole's counters, or the rule would step down and up again every 35 s. `known_issue_a_blackhole_steps_down` is expected to fail. By the code, the blackhole also stays while a router is silent, and beside an edge that counts drops and cannot blackhole, whose drops are added to the export.
