@@ -1,9 +1,23 @@
-# Resent and filtered copies are misjudged
+# Resent and filtered copies were misjudged
 
-**Found by** an independent, model-run test of the fixes. It is open, and no fix has been tried.
+**Found by** an independent, model-run test of the fixes.
 
-**How it showed.** After the replicas restarted, windows of two former copies were refused, or complete at half. With a quiet router that is new since 0.6.0. Copies that only single records had linked counted 1.75 times. And sFlow beside a filtered NetFlow copy from another address got 0.75 times a limit blocked.
+**How it showed.** After the replicas restarted, windows of two former copies were refused, or complete at half, and a flood that the two carried together passed. With a quiet router that was new since 0.6.0. Copies that only single records had linked counted 1.75 times.
 
-**Cause,** by reading only. Deltas name an ended group for another minute. Single records add no proofs, so they name no group, and they match an agent's only within one exporter.
+**Cause.** Deltas [named a group](resent-copies-lost-their-link.md) for a minute after it had ended, and the link that a replica made of it held for all times. Single records add no proofs, so they named no group.
 
-**Test.** `exports/former_copies_count_as_one_when_resent`, also with `V=9,9,late,filter,resend` and `V=sflow,9,filter`.
+**Fix.** When the connected replicas stop naming a group, deltas say that it has ended. A link that rests only on deltas' word holds only up to then, and a parcel that it leaves out must be found in the counted copy. Any match in live clues overrules that word. Single records name a group after 40 ticks, as series do.
+
+The end alone was tried first. It left four windows complete at half, since a group is named for some seconds after its members have parted.
+
+**Cost.** After a resend, the six or seven seconds after two copies parted are refused. So are the windows of copies from two addresses whose router has fallen quiet, if one collector resends them over 5 s after the other.
+
+**Tests.** The two that begin `former_copies` and `resent_copies_that_only_single_records_have_linked_do_not_add_up` in `crates/collect/collector/tests/streams/restarts.rs`, which fail without the fix. `regressions/exports/former_copies_count_as_one_when_resent.py`, also with `V=9,9,parts,resend,live` and `V=9,9,late,filter,resend`.
+
+## What remains
+
+No fix has been tried for these. Each has a test that is expected to fail.
+
+- A link is on trial for its first second, and names no group. If two exports become copies and fall quiet, a resend counts that second twice.
+- A filtered copy's resent windows can be refused.
+- sFlow beside a filtered copy in another format from another address adds up. Their times cannot be compared, so single records match only within one exporter. The script shows that with `V=sflow,9,filter`.

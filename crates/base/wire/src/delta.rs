@@ -41,8 +41,9 @@ pub struct Delta {
     pub outlook: Vec<(Epoch, Vec<Gap>)>,
     pub closes: Vec<Close>,
     pub attributions: Vec<Attribution>,
-    /// Each source's [group](crate::dual::Shared::group) at the time. A replica that gets this again may have had no clues of then.
-    pub groups: Vec<(Source, Source)>,
+    /// Each source's [group](crate::dual::Shared::group) at the time, or `None` if it has lately left one. A replica that gets this
+    /// again may have had no clues of then.
+    pub groups: Vec<(Source, Option<Source>)>,
 }
 
 /// The deltas that a collector could send a shard again, as it made one more.

@@ -56,7 +56,7 @@ pub(crate) struct Apart {
     acknowledged_at: Instant,
     now: Instant,
     /// See [`floodwall_wire::delta::Delta::groups`].
-    pub(crate) groups: Vec<(Source, Source)>,
+    pub(crate) groups: Vec<(Source, Option<Source>)>,
 }
 
 impl Apart {

@@ -168,11 +168,18 @@ impl Collector {
         let sink = &mut self.intake.sink;
         sink.apart.handle_ack(shared.iter().map(|it| it.source), sink.now.instant);
         sink.printer.handle_ack(shared, sink.now.instant);
-        sink.apart.groups = sink.printer.groups().collect();
+        sink.printer.groups.handle_ack(replica, shared, sink.now.instant);
+        sink.apart.groups = sink.printer.groups.all();
         for moved in shared.iter().filter(|it| it.has_moved) {
             sink.printer.streams_of(moved.source).for_each(|id| self.intake.exporters.handle_move(id));
         }
         self.intake.exporters.end_absences(|id, kin| sink.printer.has_moved(id, kin, shared));
+    }
+
+    pub(crate) fn handle_lost(&mut self, peer: &NodeName, now: Instant) {
+        self.lookouts().forwarders.iter_mut().for_each(|(_, it)| it.handle_lost(peer, now));
+        self.forwarder.handle_lost(peer, now);
+        self.intake.sink.printer.groups.handle_lost(peer);
     }
 
     pub(crate) fn handle_clock(&mut self, now: Moment) {

@@ -172,10 +172,8 @@ impl<S: Socket> Driver<S> {
                         forwarder.into_iter().for_each(|it| it.handle_watch(&peer.name, &watch));
                     }
                     Input::Down(peer) => {
-                        let lookouts = self.collector.lookouts().forwarders.iter_mut();
-                        lookouts.for_each(|(_, it)| it.handle_lost(&peer.name, clock.instant()));
                         self.rationed.remove(&peer.name);
-                        self.collector.forwarder().handle_lost(&peer.name, clock.instant());
+                        self.collector.handle_lost(&peer.name, clock.instant());
                     }
                     Input::Message(peer, Message::Rosters { own, stored, others }) => {
                         self.keepers.handle_roster(peer.name, [&own, &stored], &others, &mut self.collector);

@@ -17,6 +17,7 @@ mod collector;
 mod counting;
 mod declared;
 mod driver;
+mod groups;
 mod intake;
 mod keepers;
 mod lookouts;

@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::boot::Boot;
 use crate::declared::Declared;
+use crate::groups::Groups;
 
 /// How many kin are told apart. Any more share the last name, since a replica compares them in pairs.
 const MOST_KIN: Source = 16;
@@ -38,8 +39,6 @@ const OFFSET_MS: i64 = 1000;
 const NEW_DELAY_MS: u32 = 1_200;
 /// How long a stream is new.
 const NEW: Duration = Duration::from_secs(6);
-/// A group is dropped if replicas have not repeated it for this long.
-const GROUP_LASTS: Duration = Duration::from_secs(60);
 /// A source's prints have times again once replicas have not asked for this long that they be left out.
 const OMISSION_LASTS: Duration = Duration::from_secs(1);
 
@@ -116,8 +115,7 @@ pub(crate) struct Printer {
     streams: IndexMap<StreamId, Stream, FixedState>,
     /// The place of the stream whose records are coming.
     current: usize,
-    /// Each source's group, and when a replica last named it.
-    groups: BTreeMap<Source, (Source, Instant)>,
+    pub(crate) groups: Groups,
     /// When a replica last asked that a source's prints leave out times.
     untimed: BTreeMap<Source, Instant>,
     declared: Declared,
@@ -132,14 +130,8 @@ impl Printer {
     }
 
     pub(crate) fn handle_ack(&mut self, shared: &[Shared], now: Instant) {
-        self.groups.extend(shared.iter().filter_map(|it| Some((it.source, (it.group?, now)))));
-        self.groups.retain(|_, (_, named_at)| now - *named_at < GROUP_LASTS);
         self.untimed.extend(shared.iter().filter(|it| it.omits_times).map(|it| (it.source, now)));
         self.untimed.retain(|_, asked_at| now - *asked_at < OMISSION_LASTS);
-    }
-
-    pub(crate) fn groups(&self) -> impl Iterator<Item = (Source, Source)> {
-        self.groups.iter().map(|(source, (group, _))| (*source, *group))
     }
 
     pub(crate) fn streams_of(&self, source: Source) -> impl Iterator<Item = StreamId> {
@@ -180,7 +172,7 @@ impl Printer {
             exporter: flows.stream.source.ip(),
             sent,
             is_new: now - stream.first_heard_at < NEW,
-            group: self.groups.get(&stream.source).map(|(group, _)| *group),
+            group: self.groups.of(stream.source),
             clock_offset,
             machine: match header.stream.format {
                 Format::Sflow => Machine::Agent,

@@ -152,7 +152,7 @@ impl Streams {
     pub(crate) fn take_deltas(
         &mut self,
         progress: Progress,
-        groups: &[(Source, Source)],
+        groups: &[(Source, Option<Source>)],
     ) -> Vec<(ShardId, Delta)> {
         let newest_close = self.shards.values().filter_map(|stream| stream.closes.last().copied()).max();
         let deltas = self.shards.iter_mut().map(|(&shard, stream)| {

@@ -1,5 +1,6 @@
 //! A router that exports to two collectors counts once while one of them and a replica restart.
 
+use floodwall_wire::query::{Reply, Status};
 use itertools::iproduct;
 
 use crate::export::Format::{Ipfix, Sflow, V5};
@@ -63,4 +64,80 @@ async fn resent_copies_count_once_though_they_left_at_different_moments() {
     let most =
         most_after_a_resend(&[first.clone(), Export { turns: Some((1000, 600)), ..first.second() }]).await;
     assert!(most.abs_diff(5 * PPS) < PPS / 10, "{most}");
+}
+
+fn is_complete_unlike(reply: &Reply, packets: u64) -> bool {
+    matches!(reply, Reply::Part(it) if it.status == Status::Complete && it.findings.total.packets.abs_diff(packets) > PPS / 20)
+}
+
+/// The second has the first's records for a time, and its own before and after. All replicas restart at 24 s.
+async fn after_a_resend(second: Export) -> Rig {
+    let first = Export::new(Ipfix, second.during.clone());
+    let mut rig = Rig::start(&[first, Export { seed: 1, ..second }], 30).await;
+    rig.run_until(24_000).await;
+    rig.restart_replicas().await;
+    rig.run_until(38_000).await;
+    rig
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_copies_add_up_when_resent_but_only_from_when_they_parted() {
+    for end in [23_000, 38_000] {
+        let mut rig =
+            after_a_resend(Export { borrows: 0..8_000, ..Export::new(Ipfix, 0..end).elsewhere() }).await;
+        assert_eq!(rig.windows(14..21).await, [(true, 20)], "{end}");
+        let earlier = rig.windows(2..7).await;
+        assert!(earlier.iter().all(|(_, tenths)| *tenths <= 10), "{end}: {earlier:?}");
+        for (second, replica) in iproduct!(8..14, REPLICAS) {
+            assert!(!is_complete_unlike(&rig.reply(replica, second).await, 2 * PPS), "{end}, {second}");
+        }
+        assert!(end < 24_000 || rig.windows(30..34).await == [(true, 20)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_copies_that_pass_a_limit_together_are_blocked_after_a_resend() {
+    let first = Export::new(Ipfix, 0..32_000);
+    let mut rig =
+        Rig::start(&[first.clone(), Export { seed: 1, borrows: 0..8_000, ..first.elsewhere() }], 75).await;
+    rig.run_until(20_000).await;
+    rig.restart_replicas().await;
+    rig.run_until(26_000).await;
+    rig.crossed_at = None;
+    rig.run_until(32_000).await;
+    assert!(rig.crossed_at.is_some());
+}
+
+async fn after_a_filtered_copy_is_resent() -> Vec<Reply> {
+    let second = Export {
+        borrows: 8_000..23_000,
+        omits: Some((0, 0..1)),
+        ..Export::new(Ipfix, 0..23_000).elsewhere()
+    };
+    let (mut rig, mut replies) = (after_a_resend(second).await, Vec::new());
+    for (second, replica) in iproduct!(14..21, REPLICAS) {
+        replies.push(rig.reply(replica, second).await);
+    }
+    replies
+}
+
+#[tokio::test(start_paused = true)]
+async fn resent_copies_that_only_single_records_have_linked_do_not_add_up() {
+    for reply in after_a_filtered_copy_is_resent().await {
+        assert!(!is_complete_unlike(&reply, PPS), "{reply:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "refused"]
+async fn known_issue_a_filtered_copys_windows_are_answered_after_a_resend() {
+    assert!(after_a_filtered_copy_is_resent().await.iter().all(|it| matches!(it, Reply::Part(_))), "refused");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "counted twice"]
+async fn known_issue_the_second_in_which_copies_begin_counts_once_after_a_resend() {
+    let mut rig =
+        after_a_resend(Export { borrows: 8_000..23_000, ..Export::new(Ipfix, 0..23_000).elsewhere() }).await;
+    assert!(!is_complete_unlike(&rig.reply(REPLICAS[0], 8).await, PPS), "counted twice");
 }

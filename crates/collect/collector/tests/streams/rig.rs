@@ -53,6 +53,13 @@ pub(crate) fn one_router(exports: &[Export], kind: ExportKind) -> Router {
     Router { other_addresses: addresses.collect(), exports: Some(kind), ..router }
 }
 
+fn part_in(reply: Reply) -> Part {
+    match reply {
+        Reply::Part(part) => part,
+        other => panic!("the replica answered {other:?}"),
+    }
+}
+
 impl Drop for Rig {
     fn drop(&mut self) {
         self.nodes.iter().for_each(JoinHandle::abort);
@@ -240,22 +247,23 @@ impl Rig {
     }
 
     pub(crate) async fn part(&mut self, replica: &str, second: i64) -> Part {
+        part_in(self.reply(replica, second).await)
+    }
+
+    pub(crate) async fn reply(&mut self, replica: &str, second: i64) -> Reply {
         self.ask(replica, Request::Window, self.start.1.epoch() + second).await
     }
 
     /// The minute of the start is the zeroth.
     pub(crate) async fn minute(&mut self, replica: &str, nth: i64) -> Part {
-        self.ask(replica, Request::Minute, (self.start.1.epoch() / 60 + nth) * 60).await
+        part_in(self.ask(replica, Request::Minute, (self.start.1.epoch() / 60 + nth) * 60).await)
     }
 
-    async fn ask(&mut self, replica: &str, request: fn(Epoch, Question) -> Request, epoch: Epoch) -> Part {
+    async fn ask(&mut self, replica: &str, request: fn(Epoch, Question) -> Request, epoch: Epoch) -> Reply {
         let rows = Breakdown { by: By::Subnet, protocol: None, scope: Scope::All, limit: 1 };
         let request = request(epoch, Question::rows(rows));
         assert!(self.net.send(replica, &Message::Query(Query { id: 0, request })));
-        match self.run(self.now() + 5000).await {
-            Some(Reply::Part(part)) => part,
-            other => panic!("{replica} answered {other:?}"),
-        }
+        self.run(self.now() + 5000).await.expect("the replica answers")
     }
 
     /// What every replica has in some seconds: whether it is complete, and how many exports' worth, in tenths.

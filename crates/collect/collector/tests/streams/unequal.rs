@@ -163,6 +163,16 @@ async fn copies_from_two_addresses_that_never_share_sixteen_records_in_a_row_cou
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic = "a copy caused a block"]
+async fn known_issue_sflow_and_a_filtered_copy_in_another_format_block_nothing() {
+    let whole = Export::new(Sflow, 0..END);
+    let lesser = Export { format: Ipfix, omits: Some((0, 0..1)), ..whole.elsewhere() };
+    let mut rig = Rig::start(&[whole, lesser], 75).await;
+    rig.run_until(8_000).await;
+    assert_eq!(rig.crossed_at, None, "a copy caused a block");
+}
+
+#[tokio::test(start_paused = true)]
 async fn copies_that_lose_much_and_repeat_their_records_block_nothing() {
     let senders = crate::export::Senders::Among(300);
     let first = Export { senders, arriving: 0..76, in_a_datagram: 1, ..Export::new(Sflow, 0..END) };

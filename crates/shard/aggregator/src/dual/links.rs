@@ -113,6 +113,10 @@ struct Since {
     repeated: u16,
     /// Nothing but the order of their records has linked them.
     is_by_order: bool,
+    /// Nothing but their collectors' word has linked them.
+    is_hearsay: bool,
+    /// In how many ticks single records have upheld their link.
+    overlaps: u16,
     /// What [`Strangers::apart_ms`] was when they were linked.
     apart_ms: i64,
     /// In how many ticks they have been proved copies.
@@ -282,6 +286,7 @@ impl Links {
                 is_news |= self.link(feed, other, false);
                 for (pair, lag) in [((feed, other), i64::from(lag)), ((other, feed), -i64::from(lag))] {
                     self.links.entry(pair).and_modify(|it| {
+                        it.overlaps = it.overlaps.saturating_add(1);
                         it.lag_ms = it.lag_ms.filter(|_| it.proved < PROOF_LASTS).or(Some(lag))
                     });
                 }
@@ -301,7 +306,9 @@ impl Links {
         if one.declared_with(other).is_some() {
             return false;
         }
-        let is_news = !self.are_linked(one, other) || (is_proof && !self.are_proved(one, other));
+        let is_news = !self.are_linked(one, other)
+            || self.are_hearsay(one, other)
+            || (is_proof && !self.are_proved(one, other));
         let apart_ms = self.strangers.apart_ms(one, other);
         for pair in [(one, other), (other, one)] {
             let since = self.links.entry(pair).or_insert(Since {
@@ -309,6 +316,8 @@ impl Links {
                 proved: u16::MAX,
                 repeated: 0,
                 is_by_order: false,
+                is_hearsay: false,
+                overlaps: 0,
                 apart_ms,
                 proofs: 0,
                 lag_ms: None,
@@ -318,10 +327,23 @@ impl Links {
                 proved: if is_proof { 0 } else { since.proved },
                 repeated: 0,
                 is_by_order: false,
+                is_hearsay: false,
                 ..*since
             };
         }
         is_news
+    }
+
+    /// The same for two that are said to be in one group.
+    pub(super) fn link_by_hearsay(&mut self, one: Feed, other: Feed) -> bool {
+        let is_hearsay = !self.are_linked(one, other) || self.are_hearsay(one, other);
+        let is_news = self.link(one, other, false);
+        self.links.entry((one.min(other), one.max(other))).and_modify(|it| it.is_hearsay = is_hearsay);
+        is_news
+    }
+
+    pub(super) fn are_hearsay(&self, one: Feed, other: Feed) -> bool {
+        self.links.get(&(one.min(other), one.max(other))).is_some_and(|since| since.is_hearsay)
     }
 
     /// Returns whether that has ended their link.
@@ -374,7 +396,9 @@ impl Links {
 
     /// Whether their link is worth remembering elsewhere.
     pub(super) fn are_lasting(&self, one: Feed, other: Feed) -> bool {
-        !self.is_on_trial(one, other) || self.are_sustained(one, other)
+        !self.is_on_trial(one, other)
+            || self.are_sustained(one, other)
+            || self.links.get(&(one, other)).is_some_and(|since| since.overlaps >= SUSTAINED)
     }
 
     pub(super) fn of(&self, feed: Feed) -> impl Iterator<Item = Feed> {

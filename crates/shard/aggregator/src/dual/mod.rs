@@ -185,9 +185,13 @@ impl Arbiter {
     /// Takes the groups in a delta, before anything else of it.
     pub(crate) fn handle_groups(&mut self, id: CollectorId, name: &NodeName, delta: &Delta, now: Instant) {
         let has_sent = |source| delta.exports.parcels.iter().any(|parcel| parcel.source == source);
-        for &(source, group) in delta.groups.iter().filter(|(source, _)| has_sent(*source)) {
+        for &(source, group) in &delta.groups {
             let feed = Feed::new(source, id);
-            self.hear(feed, name, now);
+            match group {
+                Some(_) if has_sent(source) => _ = self.hear(feed, name, now),
+                Some(_) => continue,
+                None => {}
+            }
             if self.receivers.recall_group(feed, group, delta.read_at) {
                 self.shared.extend(self.receivers.peers(feed).flat_map(|(other, _)| [feed, other]));
             }

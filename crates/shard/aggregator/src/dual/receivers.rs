@@ -47,6 +47,9 @@ const LOSING_MS: i64 = 30_000;
 /// When two feeds were last alike is remembered for longer than detection looks back.
 const PARTING: Duration = Duration::from_secs(180);
 
+/// No delta is of a later time.
+const LATEST: Time = Time(i64::MAX);
+
 /// What is known of one feed.
 pub(super) struct Receiver {
     /// The least is preferred.
@@ -69,6 +72,8 @@ pub(super) struct Receiver {
     /// Whether its first clues called it new, and the group that they named.
     began_here: bool,
     group: Option<Source>,
+    /// From when its deltas have said that it had left its group, or that it had one.
+    has_left_group: BTreeMap<Time, bool>,
     runs: Runs,
     /// When the records of its latest clues were sent.
     clued_through: Time,
@@ -91,6 +96,10 @@ pub(super) struct Receiver {
 impl Receiver {
     pub(super) fn has_counted_near(&self, sent: Stretch, ms: i64) -> bool {
         self.counted.overlaps(&widen(sent, ms - GUARD_MS / 2))
+    }
+
+    fn had_left_group(&self, at: Time) -> bool {
+        self.has_left_group.range(..=at).next_back().is_some_and(|(_, has_left)| *has_left)
     }
 
     /// Its collector reports such a loss itself, and knows its size.
@@ -190,6 +199,7 @@ impl Receivers {
             is_new: false,
             began_here: false,
             group: None,
+            has_left_group: BTreeMap::new(),
             runs: Runs::default(),
             clued_through: Time::default(),
             skipped: 0,
@@ -259,15 +269,26 @@ impl Receivers {
     /// Returns whether that has linked two feeds that were not before.
     fn join(&mut self, feed: Feed, group: Source) -> bool {
         let members = self.all.iter().filter(|(other, it)| **other != feed && it.group == Some(group));
-        members.fold(false, |is_news, (other, _)| self.links.link(feed, *other, false) | is_news)
+        members.fold(false, |is_news, (other, _)| self.links.link_by_hearsay(feed, *other) | is_news)
     }
 
     /// Takes the group that a feed had when a delta was made, unless its clues are of that time and speak for themselves.
     /// Returns whether that has linked it.
-    pub(super) fn recall_group(&mut self, feed: Feed, group: Source, read_at: Time) -> bool {
+    pub(super) fn recall_group(&mut self, feed: Feed, group: Option<Source>, read_at: Time) -> bool {
         let Some(receiver) = self.all.get_mut(&feed) else { return false };
         let is_unclued = receiver.clued_at.is_none() || receiver.clued_through.ms_since(read_at) > OVERDUE_MS;
-        is_unclued && receiver.group.replace(group) != Some(group) && self.join(feed, group)
+        if (is_unclued || group.is_none()) && receiver.had_left_group(read_at) != group.is_none() {
+            receiver.has_left_group.insert(read_at, group.is_none());
+        }
+        let news = group.filter(|group| is_unclued && receiver.group.replace(*group) != Some(*group));
+        news.is_some_and(|group| self.join(feed, group))
+    }
+
+    /// Whether only their collectors' word has linked two feeds, and that no longer held at a time.
+    fn had_parted(&self, one: Feed, other: Feed, at: Time) -> bool {
+        self.links.are_hearsay(one, other)
+            && !one.is_presumed_copy_of(other)
+            && [one, other].iter().any(|feed| self.all.get(feed).is_some_and(|it| it.had_left_group(at)))
     }
 
     /// Forgets the newcomers that have had the time to prove copies.
@@ -306,7 +327,9 @@ impl Receivers {
     /// See [`floodwall_wire::dual::Shared::group`].
     pub(super) fn group(&self, feed: Feed) -> Option<Source> {
         let copies = self.links.of(feed).filter(|other| {
-            self.links.are_lasting(feed, *other) && self.likeness(feed, *other) != Likeness::Different
+            self.links.are_lasting(feed, *other)
+                && !self.had_parted(feed, *other, LATEST)
+                && self.likeness(feed, *other) != Likeness::Different
         });
         copies.map(|other| other.source().min(feed.source())).min()
     }
@@ -406,6 +429,8 @@ impl Receivers {
             _ if self.belie_declaration(feed, other) => Decision::Doubtful,
             _ if !is_sure => Decision::Wait,
             Has::All => Decision::Copy,
+            // A group is still named for some seconds after its members have parted.
+            Has::Unknown if !are_kin && self.links.are_hearsay(feed, other) => Decision::Wait,
             Has::NotAll { .. } if is_in_reach && (may_yet_come || !is_lost) => Decision::Wait,
             _ if self.has_more_than(feed, other) => Decision::Doubtful,
             Has::NotAll { .. } if is_in_reach => Decision::Lost,
@@ -452,6 +477,10 @@ impl Receivers {
     /// How a feed stands to each of its peers. Detection may not hold one back for a lag that nothing has confirmed.
     pub(super) fn relations(&self, feed: Feed) -> impl Iterator<Item = (Feed, Relation)> {
         let known = self.peers(feed).map(move |(other, peer)| match self.likeness(feed, other) {
+            _ if self.had_parted(feed, other, LATEST) => {
+                let last_word = |it: &Receiver| it.has_left_group.keys().next_back().copied();
+                (other, Relation::Distinct { since: last_word(&self.all[&feed]).max(last_word(peer)) })
+            }
             Likeness::Different => {
                 (other, Relation::Distinct { since: self.alike_through.get(&(feed, other)).map(|it| it.0) })
             }
@@ -485,7 +514,13 @@ impl Receivers {
 
     /// The other feeds that may have the same records.
     fn rivals(&self, feed: Feed) -> impl Iterator<Item = (Feed, &Receiver, Likeness)> {
+        self.rivals_at(feed, LATEST)
+    }
+
+    /// The same for what it sent at a time.
+    fn rivals_at(&self, feed: Feed, at: Time) -> impl Iterator<Item = (Feed, &Receiver, Likeness)> {
         self.peers(feed)
+            .filter(move |(other, _)| !self.had_parted(feed, *other, at))
             .map(move |(other, rival)| (other, rival, self.likeness(feed, other)))
             .filter(|(.., likeness)| *likeness != Likeness::Different)
     }
@@ -499,7 +534,7 @@ impl Receivers {
     /// Whether no other copy of what a feed sent then may have been counted, or `is_beside` it in the same sums.
     pub(super) fn is_clear(&self, feed: Feed, sent: Stretch, is_beside: impl Fn(Feed) -> bool) -> bool {
         !self
-            .rivals(feed)
+            .rivals_at(feed, sent.from)
             .any(|(other, rival, _)| is_beside(other) || self.may_have_counted(rival, feed, sent))
     }
 
@@ -604,7 +639,7 @@ impl Receivers {
             return Decision::Doubtful;
         }
         let (waited, mut decision) = (now - arrived.max(vetted_at), Decision::Count);
-        for (other, rival, likeness) in self.rivals(feed) {
+        for (other, rival, likeness) in self.rivals_at(feed, sent.from) {
             if likeness == Likeness::SeemDifferent && waited > SECOND_THOUGHTS {
                 continue;
             }
