@@ -74,7 +74,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 [What is a sample](../what-is-a-sample.md) has the design.
 
-- [A collector keeps a replaced rate, or forgets a good one](rates-after-cuts-and-empty-disks.md)
+- [A collector kept a rate that was replaced early in a cut, or while it was isolated](rate-replaced-in-a-cut.md)
+- [A rate that was heard on an empty disk passed for a change](empty-disk-made-a-rate-new.md)
 - [An announced rate was never forgotten](announced-rates-never-lapsed.md)
 - [An IPv6 extension header was taken for a protocol](extension-header-as-protocol.md)
 - [A router with no ports got its UDP floods blocked as fragments only](no-ports-taken-for-fragments.md)
@@ -99,7 +100,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 [Dual export](../dual-export.md) and [declared routers](../declared-routers.md) have the design.
 
-- [Resent and filtered copies are misjudged](resent-copies-are-judged-anew.md)
+- [Resent and filtered copies were misjudged](resent-copies-are-judged-anew.md)
+- [One shared scan made true copies add up](shared-scan-made-copies-add-up.md)
 - [A drain or a retirement trusted a copy with no IPv6](drain-trusts-a-copy-without-ipv6.md)
 - [A collector could be retired where its drain was refused](retirement-trusted-what-a-drain-did-not.md)
 - [Routers that see the same senders in turn were taken for copies](routers-in-turn-taken-for-copies.md)

@@ -135,6 +135,10 @@ impl Collector {
         self.intake.exporters.forget_missed_rates(other);
     }
 
+    pub(crate) fn set_isolated(&mut self, is_isolated: bool) {
+        self.intake.exporters.set_isolated(is_isolated);
+    }
+
     pub(crate) fn forwarder(&mut self) -> &mut Forwarder {
         &mut self.forwarder
     }

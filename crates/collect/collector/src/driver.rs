@@ -242,6 +242,7 @@ impl<S: Socket> Driver<S> {
         self.saver.handle_tick(&self.collector, &mut self.outbox, now);
         if now.instant >= self.next_report {
             self.next_report = now.instant + BETWEEN_REPORTS;
+            self.collector.set_isolated(self.rationed.is_empty());
             self.keepers.update(&mut self.collector, now.time, net);
             net.broadcast_role(Role::Aggregator, &Message::Awaited(self.collector.exporters().awaited()));
             self.metrics.report(self.collector.exporters(), self.outbox.stats());

@@ -49,6 +49,7 @@ impl Keepers {
             let (roster, sent_at) = postcard::from_bytes(copy).unwrap_or_default();
             collector.recollect(&roster, sent_at);
         }
+        collector.set_isolated(false);
     }
 
     pub(crate) fn handle_passed(&mut self, of: NodeName, copy: &[u8], collector: &mut Collector) {
@@ -65,10 +66,10 @@ impl Keepers {
     }
 
     pub(crate) fn update(&mut self, collector: &mut Collector, now: Time, net: &Net) {
+        // A router may only now have been found silent.
+        self.others.values().for_each(|(other, _)| collector.forget_missed_rates(other));
         let roster = collector.exporters().roster();
         if roster != self.roster {
-            // A router may only now have been found silent.
-            self.others.values().for_each(|(other, _)| collector.forget_missed_rates(other));
             self.roster = roster;
             self.has_roster.values_mut().for_each(|has_roster| *has_roster = false);
         }

@@ -56,6 +56,10 @@ impl Rosters {
     pub(crate) fn handle_collector_up(&self, collector: &NodeName, net: &Net) {
         let mut others = self.all.borrow().clone();
         let own = self.heard.get(collector).and_then(|name| others.remove(name)).unwrap_or_default();
+        // It may have been cut off while they were passed on.
+        for (other, roster) in others.iter().filter(|(other, _)| *other != collector) {
+            net.send(collector, &Message::PassedRoster(other.clone(), roster.clone()));
+        }
         let stored = others.get(collector).cloned().unwrap_or_default();
         net.send(collector, &Message::Rosters { own, stored, others: others.into_values().collect() });
     }

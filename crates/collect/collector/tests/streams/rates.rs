@@ -1,15 +1,17 @@
-//! A collector returns with the sampling rate that it has saved, while every other node restarts.
+//! A collector returns from a restart or a cut with a sampling rate that may have been replaced.
 
-use crate::export::Export;
+use itertools::iproduct;
+
 use crate::export::Format::Ipfix;
-use crate::rig::{REPLICAS, Rig};
+use crate::export::{Export, Senders};
+use crate::rig::{COLLECTORS, REPLICAS, Rig};
 
 /// The router announces 1 in 4,000, and then `rate` while the first collector is away. By that first rate it has twice the limit.
 /// Returns once the second collector has stopped too, and the replicas have restarted.
 async fn after_an_absence(rate: u32) -> Rig {
     let announces = vec![(0..1_000, 4_000), (12_000..13_000, rate)];
     let export = Export { announces, ..Export::new(Ipfix, 0..30_000) };
-    let export = Export { senders: crate::export::Senders::Flood(18_000, 1 << 24), ..export };
+    let export = Export { senders: Senders::Flood(18_000, 1 << 24), ..export };
     let mut rig = Rig::start(&[export.clone(), export.second()], 50).await;
     rig.run_until(10_000).await;
     rig.kill_collector(0);
@@ -49,4 +51,56 @@ async fn a_saved_rate_is_no_newer_for_being_saved_again() {
     rig.start_collector(0);
     rig.run_until(30_000).await;
     assert_eq!(rig.crossed_at, None);
+}
+
+/// The router gives each collector a sampler of its own, and then the second `rate`, while the first is away.
+#[tokio::test(start_paused = true)]
+async fn a_rate_is_no_newer_for_being_heard_on_an_empty_disk() {
+    for (rate, replicas_restart) in iproduct!([1_000, 2_000], [false, true]) {
+        let quiet = Export { senders: Senders::Flood(22_000, 1 << 24), ..Export::new(Ipfix, 0..26_000) };
+        let first = Export { announces: vec![(0..1_000, 4_000)], ..quiet.clone() };
+        let announces = vec![(0..1_000, 1_000), (15_000..16_000, rate)];
+        let mut rig =
+            Rig::start(&[first, Export { announces, seed: 1, during: 0..20_000, ..quiet.second() }], 50)
+                .await;
+        rig.run_until(12_000).await;
+        (0..2).for_each(|place| rig.kill_collector(place));
+        if replicas_restart {
+            rig.restart_replicas().await;
+        }
+        rig.run_until(13_000).await;
+        rig.world.restore_disk(COLLECTORS[1], Default::default());
+        rig.start_collector(1);
+        rig.run_until(18_000).await;
+        rig.start_collector(0);
+        rig.run_until(26_000).await;
+        assert_eq!(rig.crossed_at.is_some(), rate == 1_000, "{rate}, {replicas_restart}");
+    }
+}
+
+/// The path to the first collector is cut from 8 to 20 s. By the first rate the router has twice the limit from then on.
+#[tokio::test(start_paused = true)]
+async fn a_rate_blocks_after_a_cut_only_if_it_was_not_replaced_meanwhile() {
+    let mut wrong = Vec::new();
+    for case @ (rate, at, healed_at) in
+        iproduct!([1_000, 4_000], [9_000, 18_000], [None, Some(20_000), Some(24_000)])
+    {
+        let announces = vec![(0..1_000, 4_000), (at..at + 500, rate)];
+        let whole =
+            Export { announces, senders: Senders::Flood(20_000, 1 << 24), ..Export::new(Ipfix, 0..30_000) };
+        let [before, after] = [0..8_000, 20_000..30_000].map(|during| Export { during, ..whole.clone() });
+        let after = Export { first_number: after.first_number + 100, ..after };
+        let mut rig = Rig::start(&[before, after, Export { during: 0..20_000, ..whole.second() }], 50).await;
+        rig.run_until(8_000).await;
+        if let Some(healed_at) = healed_at {
+            rig.world.isolate(COLLECTORS[0]);
+            rig.run_until(healed_at).await;
+            rig.world.heal();
+        }
+        rig.run_until(30_000).await;
+        if rig.crossed_at.is_some() != (rate == 4_000) {
+            wrong.push(case);
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:?}");
 }

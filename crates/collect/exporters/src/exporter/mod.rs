@@ -20,7 +20,7 @@ use crate::repeats::Repeats;
 use crate::senders::Senders;
 use crate::sift::{Rates, Sifted};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
-use crate::stream::{Context, GONE, Stream};
+use crate::stream::{Context, GONE, Stream, WARM_UP};
 use crate::succession::{end, end_replaced};
 use crate::windows::{KEPT, Outlet};
 
@@ -58,6 +58,10 @@ pub(crate) struct Exporter {
     pub(crate) expected_since: Option<Ms>,
     /// Its rates are from a disk that may be old, and no other node has had its say. What they scale is no evidence.
     pub(crate) has_unconfirmed_rates: bool,
+    /// It has been silent while no other node could say whether its rates had changed. What they scale is no evidence either.
+    pub(crate) has_unchecked_rates: bool,
+    /// The last silence that has ended, in which it may have announced other rates.
+    pub(crate) silence: Option<Span>,
     /// Faults that belong to no stream that is still here.
     marks: Marks,
     /// A template or an option has come since held datagrams were last tried.
@@ -90,6 +94,8 @@ impl Exporter {
             inherited_lag: 0,
             expected_since: None,
             has_unconfirmed_rates: false,
+            has_unchecked_rates: false,
+            silence: None,
             ticked_at: now,
             marks: Marks::default(),
             learned: false,
@@ -124,6 +130,10 @@ impl Exporter {
     /// Whether this run of the collector has had a datagram from it.
     pub(crate) fn is_heard(&self) -> bool {
         self.counters.datagrams > 0
+    }
+
+    pub(crate) fn has_fallen_silent(&self, now: Ms) -> bool {
+        now - self.last_heard > WARM_UP && self.awaited().all(|stream| stream.is_silent(now))
     }
 
     /// A moment at the collector, less the path's delay. This exporter's streams know no other time.
@@ -188,6 +198,11 @@ impl Exporter {
         remembers_since: Ms,
         outlet: &mut Outlet<'_, F>,
     ) {
+        if self.has_fallen_silent(arrived) && self.is_heard() {
+            let silence = Span { from: self.last_heard, to: arrived };
+            let unchecked = self.silence.filter(|_| self.has_unchecked_rates);
+            self.silence = Some(unchecked.map_or(silence, |it| it.cover(silence)));
+        }
         (self.last_heard, self.has_left) = (self.last_heard.max(arrived), false);
         let unused = self.senders.observe(&datagram.header, datagram.sequence_step(), arrived);
         let arrived = self.local(arrived);
@@ -255,7 +270,9 @@ impl Exporter {
     }
 
     fn is_unconfirmed(&self, datagram: &Datagram) -> bool {
-        self.has_unconfirmed_rates && datagram.rate_from_options && self.router.sampling_rate.is_none()
+        (self.has_unconfirmed_rates || self.has_unchecked_rates)
+            && datagram.rate_from_options
+            && self.router.sampling_rate.is_none()
     }
 
     /// The change was made at some time before this, so every window that is still open is in doubt.

@@ -15,13 +15,15 @@ use serde::{Deserialize, Serialize};
 use super::{Exporters, MAX_EXPORTERS};
 use crate::exporter::{Exporter, settings_of};
 use crate::health::PROMPT;
-use crate::span::{LONG_AGO, Ms, SECOND};
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::stream::{GONE, WARM_UP, source_of};
 
 /// Lags are rounded up to this, so that the roster seldom changes.
 const LAG_GRAIN: Ms = 100;
 /// Nobody sees the windows of a collector that reaches no replica, so they can wait this long at no cost.
 const LONGEST_RECOLLECTION: Ms = 60 * SECOND;
+/// Another collector dates new rates within this time of when they would have come here.
+const NOTED_WITHIN: Ms = SECOND;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
@@ -59,7 +61,7 @@ impl Exporters {
         let mut roster = Roster { rates: self.decoder.rate_digests(), ..Roster::default() };
         for (&name, exporter) in self.exporters.iter().filter(|(_, exporter)| !exporter.has_left) {
             let (lag, last_heard) = (exporter.seen_lag(), Time(exporter.last_heard + self.windows.shift()));
-            let is_silent = self.has_fallen_silent(exporter);
+            let is_silent = exporter.has_fallen_silent(self.now);
             roster.names.insert(name);
             let is_busy = exporter.streams.values().any(|stream| stream.queue.is_busy());
             roster.busy.extend((is_busy || exporter.expected_since.is_some()).then_some(name));
@@ -85,15 +87,10 @@ impl Exporters {
     /// When an exporter's rates were last known to hold, unless they do now.
     fn rates_held_at(&self, name: IpAddr) -> Option<Time> {
         match self.exporters.get(&name).filter(|it| it.is_heard() && !it.has_unconfirmed_rates) {
-            Some(it) => (it.has_left || self.has_fallen_silent(it))
+            Some(it) => (it.has_left || it.has_fallen_silent(self.now))
                 .then(|| Time(it.last_heard + self.windows.shift())),
             None => Some(self.loaded_rates_held_at.get(&name).copied().unwrap_or_default()),
         }
-    }
-
-    fn has_fallen_silent(&self, exporter: &Exporter) -> bool {
-        self.now - exporter.last_heard > WARM_UP
-            && exporter.awaited().all(|stream| stream.is_silent(self.now))
     }
 
     /// Keeps windows open until [`Self::recollect`] is called, or for a minute. A collector's own disk may be empty or old,
@@ -144,13 +141,27 @@ impl Exporters {
     pub(super) fn date_new_rates(&mut self, now: Time) {
         let (revision, known) = &self.rates_since;
         if *revision != self.decoder.revision() {
-            let dated = self
-                .decoder
-                .domain_rates()
-                .into_iter()
-                .map(|rates| (rates, *known.get(&rates).unwrap_or(&now)));
+            let since = |rates| *known.get(&rates).or(self.former_rates_since.get(&rates)).unwrap_or(&now);
+            let dated = self.decoder.domain_rates().into_iter().map(|rates| (rates, since(rates)));
             self.rates_since = (self.decoder.revision(), dated.collect());
+            self.drop_former_dates();
         }
+    }
+
+    /// Rates are no newer for being heard again on an empty disk. Other collectors would take that for a change.
+    fn inherit_dates(&mut self, roster: &Roster) {
+        self.former_rates_since =
+            roster.domain_rates.iter().map(|(rates, term)| (*rates, term.since)).collect();
+        for (rates, since) in &mut self.rates_since.1 {
+            *since = self.former_rates_since.get(rates).map_or(*since, |former| *former.min(since));
+        }
+        self.drop_former_dates();
+    }
+
+    /// Any rates that follow a domain's first are a change, though they may be former ones.
+    fn drop_former_dates(&mut self) {
+        let has_rates = |domain| self.rates_since.1.range((domain, 0)..=(domain, u64::MAX)).next().is_some();
+        self.former_rates_since.retain(|(domain, _), _| !has_rates(*domain));
     }
 
     /// Forgets the saved rates of each domain to which another roster has given others since. Rates that differed before
@@ -166,17 +177,43 @@ impl Exporters {
         }
     }
 
-    /// Forgets the rates of each router that is not heard here, if another collector has since been given others.
+    /// Forgets the rates of each router that another collector was given others by while it was not heard here.
     pub fn forget_missed_rates(&mut self, other: &Roster) {
-        for rates @ (domain @ (name, ..), _) in self.decoder.domain_rates() {
+        self.date_new_rates(Time(self.now + self.windows.shift()));
+        let mut outdated = BTreeSet::new();
+        for (rates @ &(domain @ (name, ..), _), since) in &self.rates_since.1 {
             let theirs = other.domain_rates.range((domain, 0)..=(domain, u64::MAX));
             let changed_at = theirs.map(|(_, term)| term.since).max();
-            let is_heard =
-                self.exporters.get(&name).is_some_and(|it| it.is_heard() && !self.has_fallen_silent(it));
-            if !is_heard && !other.domain_rates.contains_key(&rates) && self.rates_held_at(name) < changed_at
+            if !other.domain_rates.contains_key(rates)
+                && changed_at.is_some_and(|at| *since < at && self.may_have_missed(name, at))
             {
-                self.decoder.forget_rates(name);
+                outdated.insert(name);
             }
+        }
+        for name in outdated {
+            self.decoder.forget_rates(name);
+            if let Some(exporter) = self.exporters.get_mut(&name).filter(|it| !it.has_fallen_silent(self.now))
+            {
+                exporter.doubt_rates(self.now);
+            }
+        }
+    }
+
+    /// Whether an exporter may have gone unheard at a time.
+    fn may_have_missed(&self, name: IpAddr, at: Time) -> bool {
+        let exporter = self.exporters.get(&name).filter(|it| it.is_heard());
+        let noted =
+            Span { from: at.0 - self.windows.shift() - NOTED_WITHIN, to: at.0 - self.windows.shift() };
+        exporter.and_then(|it| it.silence).is_some_and(|silence| silence.overlaps(noted))
+            || (exporter.is_none_or(|it| it.has_fallen_silent(self.now))
+                && self.rates_held_at(name) < Some(at))
+    }
+
+    /// While it reaches no replica, nothing says whether a silent router has changed its rates. They prove no flood until one has spoken.
+    pub fn set_isolated(&mut self, is_isolated: bool) {
+        for exporter in self.exporters.values_mut() {
+            let is_unchecked = exporter.has_unchecked_rates || exporter.has_fallen_silent(self.now);
+            exporter.has_unchecked_rates = is_isolated && is_unchecked;
         }
     }
 
@@ -218,6 +255,9 @@ impl Exporters {
 
     /// Only a roster that `is_newer` than any before says which streams a known exporter has.
     fn take_over(&mut self, roster: &Roster, is_newer: bool) {
+        if is_newer {
+            self.inherit_dates(roster);
+        }
         let (now, shift) = (self.now, self.windows.shift());
         let last_heard = |silent_since: Option<&Epoch>| {
             silent_since
