@@ -8,7 +8,7 @@
 
 **Fix.** A sync names each piece in a comment. A piece goes when its customer has the prefix around it again, unless its cells differ from the wider row's. A split row always stays as a comment, and returns when pieces fill it. Equal cells alone were rejected as the sign of a piece, since joining an operator's equal row adds its traffic to the wider row's.
 
-**Cost.** The file has one comment for each piece. Pieces that 0.6.0 made have none, and stay. An empty row that is missing whole leaves no comment, so its prefixes are new when they return.
+**Cost.** The file has one comment for each piece. Pieces that 0.6.0 made have none, and [stay](rows-in-pieces-lose-their-limits.md#pieces-from-060).
 
 **Tests.** `a_row_that_a_short_list_split` and the seeded `after_short_lists_a_whole_one` in `crates/base/config`. Both failed first. The second also found a row that stayed split after another customer's part of it had been missing.
 

@@ -2,11 +2,13 @@
 //!
 //! Afterwards each address has the owner that the list gives it. Rows change no further than that needs, since a row is
 //! also where limits are set: an operator's narrower row stays, and a customer's narrower prefix makes none. A row that its
-//! customer loses becomes a comment if it says anything, and holds again for whichever of its addresses they get back.
+//! customer loses becomes a comment, and holds again for whichever of its addresses they get back. An empty one says only that
+//! its limits are for all of its addresses together, so it returns only when the list has that very prefix, whole or in pieces.
 //! The pieces that it leaves in force meanwhile go when it returns, unless they have been edited.
 
 mod comments;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 use std::ops::Range;
@@ -22,6 +24,9 @@ use super::spelling::Spellings;
 use super::write::name_cell;
 use super::{Cells, Owners, RowEdits, RowKey, edit_rows, name_of};
 use crate::{Error, SourceFile};
+
+const LIMITS_ARE_KEPT: &str =
+    "rows that change hands keep their own limits and notes, but no diversion or blackhole";
 
 #[derive(Debug)]
 pub struct Synced {
@@ -41,6 +46,7 @@ pub fn sync_rows(source: &SourceFile, mut owners: Owners, keeps_others: bool) ->
     for new in owners.named.iter().filter(|name| !known.contains(name.as_str())) {
         spellings.add(new).map_err(|cause| Error::in_file(&owners.path, cause))?;
     }
+    let donors = hand_over_in_pieces(&file, &mut owners);
     let others = file.live.iter().filter(|(prefix, row)| {
         keeps_others && !owners.named.contains(&row.customer) && !file.is_given_away(**prefix, &owners)
     });
@@ -51,14 +57,17 @@ pub fn sync_rows(source: &SourceFile, mut owners: Owners, keeps_others: bool) ->
             owners.by_prefix.insert(*prefix, row.customer.clone());
         }
     }
-    for (prefix, row) in file.comments() {
-        if owners.named.contains(&row.customer) && returns_in_pieces(*prefix, &row.customer, &file, &owners) {
+    // A row that returns may fill a wider one.
+    let mut comments = Vec::from_iter(file.comments());
+    comments.sort_by_key(|(prefix, _)| Reverse(prefix.prefix_len()));
+    for (prefix, row) in comments {
+        if owners.named.contains(&row.customer) && returns_in_pieces(*prefix, row, &file, &owners) {
             owners.by_prefix.insert(*prefix, row.customer.clone());
         }
     }
     let mut changes = Changes::default();
     file.live.iter().for_each(|(prefix, row)| changes.review(*prefix, row, &file, &owners));
-    changes.add_rows(&file, &owners);
+    changes.add_rows(&file, &owners, &donors);
     let doubt = changes.doubt(&file, &owners);
 
     let mut edited = with_lines(source, changes.lines);
@@ -89,6 +98,7 @@ struct Row {
     customer: String,
     span: Range<usize>,
     record: StringRecord,
+    mark: Option<Mark>,
 }
 
 struct Rows {
@@ -99,6 +109,8 @@ struct Rows {
     unlisted: BTreeMap<IpNet, Vec<Row>>,
     /// The comments that name the rows which a sync cut from wider ones, in order of prefix and customer.
     piece_marks: Vec<(IpNet, Row)>,
+    /// The comments of empty rows whose customer has a row there again, or has written something that they would hide.
+    void: Vec<Row>,
     /// The customers that have a `*` row.
     with_defaults: BTreeSet<String>,
     line_end: &'static str,
@@ -109,32 +121,42 @@ impl Rows {
         let (header, records) = Header::find(source)?;
         let (mut live, mut unlisted, mut with_defaults) =
             (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
-        let mut piece_marks = Vec::new();
+        let (mut piece_marks, mut empties) = (Vec::new(), Vec::new());
         for record in records {
             let (span, mut record) = record?;
             let mark = Mark::take(&mut record, &header);
             let Some((key, customer)) = RowKey::of(&record, &header).zip(name_of(&record, &header)) else {
                 continue;
             };
-            let row = Row { customer, span, record };
+            let row = Row { customer, span, record, mark };
             match (key.prefix(), mark) {
                 (None, _) => _ = with_defaults.insert(row.customer),
                 (Some(prefix), None) => _ = live.insert(prefix, row),
+                (Some(prefix), Some(Mark::Empty)) => empties.push((prefix, row)),
                 (Some(prefix), Some(Mark::Lost)) => unlisted.entry(prefix).or_default().push(row),
                 (Some(prefix), Some(Mark::Piece)) => piece_marks.push((prefix, row)),
                 (_, Some(Mark::Replaced)) => {}
             }
         }
         piece_marks.sort_by(|a, b| (a.0, &a.1.customer).cmp(&(b.0, &b.1.customer)));
-        Ok(Self {
+        let mut file = Self {
             headings: header.names(),
             header,
             live,
             unlisted,
             piece_marks,
+            void: Vec::new(),
             with_defaults,
             line_end: line_end(&source.text),
-        })
+        };
+        for (prefix, row) in empties {
+            let is_back = file.live.get(&prefix).is_some_and(|it| it.customer == row.customer);
+            match is_back || file.has_written(&row.customer, prefix) {
+                true => file.void.push(row),
+                false => file.unlisted.entry(prefix).or_default().push(row),
+            }
+        }
+        Ok(file)
     }
 
     fn customers(&self) -> BTreeSet<&str> {
@@ -245,7 +267,12 @@ fn is_listed_in_pieces(
 
 /// The same for a row that is a comment. One that was split because a part changed hands stays so, until its customer gets
 /// something back or the list fills a gap in it.
-fn returns_in_pieces(row: IpNet, customer: &str, file: &Rows, owners: &Owners) -> bool {
+fn returns_in_pieces(row: IpNet, comment: &Row, file: &Rows, owners: &Owners) -> bool {
+    let customer = &comment.customer;
+    if comment.mark == Some(Mark::Empty) {
+        let is_all_theirs = inside(&owners.by_prefix, row).all(|(_, owner)| owner == customer);
+        return is_all_theirs && is_listed_in_pieces(row, customer, std::iter::empty(), owners);
+    }
     let pieces = || inside(&owners.by_prefix, row);
     let moved = || {
         pieces().filter(|(at, owner)| holding(&file.live, **at).is_none_or(|(_, it)| it.customer != **owner))
@@ -260,6 +287,31 @@ fn returns_in_pieces(row: IpNet, customer: &str, file: &Rows, owners: &Owners) -
         holes.chain(pieces().map(|(at, _)| *at).filter(|_| fills_a_gap)),
         owners,
     )
+}
+
+/// A row with settings that the list gives away in pieces changes hands as if it were listed itself. If the pieces have several
+/// owners, each is returned with the row whose limits it keeps.
+fn hand_over_in_pieces<'a>(file: &'a Rows, owners: &mut Owners) -> BTreeMap<IpNet, &'a Row> {
+    let mut donors = BTreeMap::new();
+    for (prefix, row) in &file.live {
+        if owners.by_prefix.contains_key(prefix) {
+            continue;
+        }
+        let mut pieces = Vec::from_iter(inside(&owners.by_prefix, *prefix));
+        pieces.dedup_by(|inner, outer| outer.0.contains(inner.0));
+        let is_filled = IpNet::aggregate(&pieces.iter().map(|(at, _)| **at).collect()) == [*prefix];
+        let sole = pieces.first().map(|it| it.1).filter(|heir| pieces.iter().all(|it| it.1 == *heir));
+        pieces.retain(|(at, _)| holding(&file.live, **at).is_some_and(|(it, _)| it == prefix));
+        let is_given = !pieces.is_empty() && pieces.iter().all(|it| *it.1 != row.customer);
+        if !(is_filled && is_given && file.has_settings(&row.customer, *prefix)) {
+            continue;
+        }
+        match sole.filter(|heir| !file.has_settings(heir, *prefix)) {
+            Some(heir) => _ = owners.by_prefix.insert(*prefix, heir.clone()),
+            None => donors.extend(pieces.iter().map(|(at, _)| (**at, row))),
+        }
+    }
+    donors
 }
 
 fn inside<T>(all: &BTreeMap<IpNet, T>, outer: IpNet) -> impl Iterator<Item = (&IpNet, &T)> {
@@ -316,12 +368,21 @@ impl<'a> Changes<'a> {
         }
         // Even an empty row says something inside one with settings, or if it leaves pieces: its limits are for all of them.
         let is_split = || inside(&owners.by_prefix, prefix).any(|(_, owner)| *owner == row.customer);
-        let comment = (!is_piece && (file.has_written(&row.customer, prefix) || is_split()))
+        let has_holes = || file.holes(prefix, &row.customer).next().is_some();
+        let has_written = file.has_written(&row.customer, prefix);
+        let comment = (!is_piece && (has_written || is_split() || has_holes()))
             .then(|| Mark::Lost.put_on(&row.record, &file.header));
         if comment.is_some() {
             self.count("rows that a customer loses stay in the customer file as comments, with their settings and notes");
         }
-        if let Some((_, owner)) = heir.filter(|(_, owner)| !file.has_settings(owner, prefix)) {
+        let may_return = !is_piece && prefix.prefix_len() < prefix.max_prefix_len();
+        let comment = comment.or_else(|| may_return.then(|| Mark::Empty.put_on(&row.record, &file.header)));
+        // An empty row that a list made by mistake must not split the row that it was cut from.
+        let has_own = |owner: &str| {
+            file.has_settings(owner, prefix)
+                || (!has_written && file.own_rows(owner, prefix).next().is_some())
+        };
+        if let Some((_, owner)) = heir.filter(|(_, owner)| !has_own(owner)) {
             let live = line(&file.header, &Vec::from_iter(row.record.iter().map(String::from)));
             self.lines.extend(comment.map(|comment| (row.span.clone(), comment + file.line_end + &live)));
             let personal =
@@ -329,9 +390,7 @@ impl<'a> Changes<'a> {
             self.edits
                 .insert(prefix.into(), Some(personal.chain([("customer".into(), owner.clone())]).collect()));
             if !cells.is_empty() {
-                self.count(
-                    "rows that change hands keep their own limits and notes, but no diversion or blackhole",
-                );
+                self.count(LIMITS_ARE_KEPT);
             }
             return;
         }
@@ -339,11 +398,12 @@ impl<'a> Changes<'a> {
         self.lines.push((row.span.clone(), comment.unwrap_or_default()));
     }
 
-    fn add_rows(&mut self, file: &Rows, owners: &Owners) {
+    fn add_rows(&mut self, file: &Rows, owners: &Owners, donors: &BTreeMap<IpNet, &Row>) {
         let owner_of = |prefix| holding(&owners.by_prefix, prefix).map(|(_, owner)| owner);
         let mut present = BTreeSet::from_iter(file.live.keys().filter(|it| !self.gone.contains(it)));
         for (prefix, row) in file.comments() {
-            if owner_of(*prefix) == Some(&row.customer) && present.insert(prefix) {
+            let is_due = row.mark == Some(Mark::Lost) || owners.by_prefix.contains_key(prefix);
+            if is_due && owner_of(*prefix) == Some(&row.customer) && present.insert(prefix) {
                 // Its customer's total went to the `*` row, and may have changed since.
                 let cells = file
                     .headings
@@ -360,8 +420,17 @@ impl<'a> Changes<'a> {
                 continue;
             }
             let wider = file.own_rows(owner, *prefix).next();
-            self.new_marks.extend(wider.map(|_| file.piece_mark(owner, *prefix)));
-            let cells = wider.into_iter().flat_map(|row| file.cells_for_piece(row));
+            let cells = match donors.get(prefix).filter(|_| !file.has_settings(owner, *prefix)) {
+                Some(donor) => {
+                    self.count(LIMITS_ARE_KEPT);
+                    file.cells_for_piece(donor).into_iter().filter(|(it, _)| !is_opt_in(it)).collect()
+                }
+                None => {
+                    self.new_marks.extend(wider.map(|_| file.piece_mark(owner, *prefix)));
+                    wider.map(|row| file.cells_for_piece(row)).unwrap_or_default()
+                }
+            }
+            .into_iter();
             self.edits
                 .insert((*prefix).into(), Some(cells.chain([("customer".into(), owner.clone())]).collect()));
         }

@@ -51,7 +51,7 @@ fn a_sync_is_quiet_unless_it_changes_something_refuses_a_cut_list_and_loses_no_n
     assert!(in_force(&cluster).contains("# unlisted: bolt"));
     fs::write(file, whole).unwrap();
     cluster.succeed(&["sync", file]);
-    assert_eq!(in_force(&cluster), CUSTOMERS);
+    assert_eq!(in_force(&cluster), format!("{CUSTOMERS}# unlisted:(empty) acme,198.19.8.0/24,,\n"));
 }
 
 #[test]

@@ -12,6 +12,8 @@ use crate::{Error, SourceFile};
 pub(super) enum Mark {
     /// A row that its customer lost, and may get back.
     Lost,
+    /// One that had no cells, nor any around it. It keeps the prefix whole if that comes back in pieces.
+    Empty,
     /// One that its customer has had again since. It never returns.
     Replaced,
     /// The row in force on this prefix is not the operator's: a sync cut it from a wider one.
@@ -23,6 +25,7 @@ impl Mark {
     fn word(self) -> &'static str {
         match self {
             Self::Lost => "",
+            Self::Empty => "(empty)",
             Self::Replaced => "(replaced)",
             Self::Piece => "(piece)",
         }
@@ -30,7 +33,7 @@ impl Mark {
 
     fn split(cell: &str) -> Option<(Self, &str)> {
         let rest = cell.trim_start().strip_prefix(UNLISTED)?;
-        let mut marks = [Self::Replaced, Self::Piece, Self::Lost].into_iter();
+        let mut marks = [Self::Empty, Self::Replaced, Self::Piece, Self::Lost].into_iter();
         marks.find_map(|mark| Some((mark, rest.strip_prefix(mark.word())?.trim_start())))
     }
 
@@ -65,7 +68,8 @@ pub(in crate::customers) fn retire_comments(source: &SourceFile) -> Result<Sourc
             file.live.get(at).is_some_and(|live| live.customer == mark.customer && file.is_piece(*at, live))
         };
         let void = file.piece_marks.iter().filter(|(at, mark)| !holds(at, mark));
-        lines.extend(void.map(|(_, mark)| (mark.span.clone(), String::new())));
+        let void = void.map(|(_, mark)| mark).chain(&file.void);
+        lines.extend(void.map(|mark| (mark.span.clone(), String::new())));
         for (live, comments) in file.unlisted.iter().filter_map(|(at, all)| Some((file.live.get(at)?, all))) {
             for old in comments.iter().filter(|it| it.customer == live.customer) {
                 let differs = file.cells(old) != file.cells(live);

@@ -53,9 +53,8 @@ fn rows_that_leave_the_list_come_back_with_their_limits_and_notes() {
         rows.rows().iter().map(|it| (it.prefix.to_string(), it.limits.total().map(|it| it.pps))),
     );
     assert_eq!(rows, [("10.1.0.0/23".into(), None), ("10.9.0.0/24".into(), Some(9_000_000))]);
-    let back =
-        FILE.replace(",9M,", ",,").replace("300k,", "300k,9M").replace("10.2.0.0/24", "10.2.0.0/24,,,,");
-    assert_eq!(sync(&without, SAME).text, back);
+    let back = FILE.replace(",9M,", ",,").replace("300k,", "300k,9M");
+    assert_eq!(sync(&without, SAME).text, back + "# unlisted:(empty) acme,10.9.0.0/24,,,,\n");
 
     for file in [
         "Notes;Prefix;Customer\r\n;10.0.0.0/16;acme\r\nold;10.1.0.0/16;\"b;c\"\r\n",
@@ -307,4 +306,74 @@ fn a_list_that_does_not_name_a_customer_brings_back_none_of_its_rows() {
         .iter()
         .fold(file, |file, rows| sync_with(&file, &format!("customer,prefix\n{rows}"), true).text);
     assert_eq!(prefixes(&text), ["10.1.0.0/23", "10.1.2.0/24", "10.2.0.0/24"], "{text}");
+}
+
+/// The four quarters of 10.0.0.0/22, each with its owner. A dash leaves one out.
+fn quarters(owners: &str) -> String {
+    let listed = owners.chars().enumerate().filter(|(_, owner)| *owner != '-');
+    listed.fold("z,::1\n".into(), |list, (it, owner)| format!("{list}{owner},10.0.{it}.0/24\n"))
+}
+
+#[test]
+fn an_empty_row_is_whole_again_whoever_had_its_pieces_meanwhile() {
+    let file = "customer,prefix,prefix_pps\nz,::1\na,10.0.0.0/22,\n";
+    let bad = ["----", "abbb", "bbbb", "bbcc", "aaa-", "b---"];
+    for (one, another) in bad.iter().flat_map(|one| bad.map(|another| (one, another))) {
+        let text =
+            [*one, another, "aaaa"].iter().fold(file.to_string(), |file, it| sync(&file, &quarters(it)).text);
+        assert_eq!(prefixes(&text), ["10.0.0.0/22", "::1/128"], "{one}, {another}\n{text}");
+    }
+}
+
+#[test]
+fn an_empty_row_returns_around_the_other_customers_row_that_it_had_but_around_no_newer_one() {
+    let after = |file: &str, lists: [&str; 2]| {
+        prefixes(&lists.iter().fold(file.to_string(), |file, it| sync(&file, &quarters(it)).text))
+    };
+    let file = "customer,prefix\nz,::1\na,10.0.0.0/22\n";
+    assert_eq!(
+        after(&format!("{file}b,10.0.3.0/24\n"), ["---b", "aaab"]),
+        ["10.0.0.0/22", "10.0.3.0/24", "::1/128"]
+    );
+    assert!(!after(file, ["-bbb", "abbb"]).concat().contains("/22"));
+}
+
+#[test]
+fn empty_rows_that_were_lost_split_no_wider_prefix_and_hide_no_later_setting() {
+    let lost = sync(&format!("customer,prefix\n{}", quarters("aaaa")), &quarters("----")).text;
+    let wider = sync(&lost, "z,::1\na,10.0.0.0/22\n").text;
+    assert_eq!(prefixes(&wider), ["10.0.0.0/22", "::1/128"], "{wider}");
+    let text = sync(&edit(&wider, "10.0.0.0/22", &[("host_pps", "2M")]), &quarters("aaaa")).text;
+    assert_eq!(prefixes(&text), ["10.0.0.0/22", "::1/128"], "{text}");
+}
+
+#[test]
+fn a_row_that_changes_hands_in_pieces_keeps_its_limits_and_a_part_that_is_cut_from_one_does_not() {
+    let file = "customer,prefix,host_pps,blackhole\nz,::1\na,10.0.0.0/22,2M,yes\n";
+    for keeps_others in [false, true] {
+        let after =
+            |owners| sync_with(file, &format!("customer,prefix\n{}", quarters(owners)), keeps_others).text;
+        let (one, two, part) = (after("bbbb"), after("bbcc"), after("abbb"));
+        assert!(one.ends_with("\nb,10.0.0.0/22,2M,\n"), "{one}");
+        assert_eq!(two.matches(".0/24,2M,\n").count(), 4, "{two}");
+        assert_eq!(
+            part.lines().filter(|it| it.starts_with("b,") && it.ends_with("/24,,")).count(),
+            3,
+            "{part}"
+        );
+        for text in [one, two, part].map(|it| sync(&it, &quarters("aaaa")).text) {
+            assert_eq!(prefixes(&text), ["10.0.0.0/22", "::1/128"], "{text}");
+            assert!(text.contains("\na,10.0.0.0/22,2M,yes\n"), "{text}");
+        }
+    }
+    let empty = sync(&file.replace("2M,yes", ","), &quarters("bbbb")).text;
+    assert_eq!(prefixes(&empty).len(), 5, "{empty}");
+}
+
+/// 0.6.0 marked no piece, so this file is also that of an operator who wrote the four rows, whom a join would get blocked.
+#[test]
+fn unmarked_rows_that_fill_a_lost_one_stay_as_they_are() {
+    let rows = quarters("aaaa").replace("/24", "/24,200k");
+    let file = format!("customer,prefix,prefix_pps\n# unlisted: a,10.0.0.0/22,200k\n{rows}");
+    assert!(sync(&file, &quarters("aaaa")).text.ends_with(&rows));
 }
