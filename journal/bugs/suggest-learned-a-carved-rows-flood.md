@@ -8,6 +8,6 @@
 
 **Fix.** A row's floods are also left out of the rows around it, up to and including the first slice in which it has saved traffic of its own.
 
-**Cost.** If a nested row's first traffic in the period is a flood, the rows around it learn nothing from that slice. A row that is removed and added again within the period is not noticed.
+**Cost.** If a nested row's first traffic in the period is a flood, the rows around it learn nothing from that slice.
 
 **Tests.** `a_flood_is_left_out_of_the_row_around_its_victims` in `crates/front/api`. It also checks that the wider row learns beside an older row's flood.

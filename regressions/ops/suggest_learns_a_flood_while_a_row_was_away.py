@@ -1,4 +1,4 @@
-"""`suggest` still learns a blocked flood if the victim's row existed earlier in the period, was away during the flood, and is back.
+"""`suggest` learned a blocked flood if the victim's row existed earlier in the period, was away during the flood, and came back.
 
 With --control the victim has no row before the flood. Right: the /16 keeps its host limit.
 """

@@ -99,6 +99,7 @@ impl Period {
                         .for_each(|id| hosts.entry(id).or_default().raise(peaks));
                 }
                 let busy = by_row(peaks, reader.customers(), &mut saved.split_rows);
+                reader.handle_busy_rows(&busy);
                 for row in reader.rows_even_if_idle().into_iter().filter(|row| !busy.contains_key(row)) {
                     reader.handle_peaks(row, &slice, Peaks::default());
                 }
@@ -189,6 +190,8 @@ trait Reader: Send + 'static {
     fn customers(&self) -> &Customers;
     /// Begins a slice, in no second of which all rows together had more than this.
     fn handle_total(&mut self, _: Volume) {}
+    /// Shows all of a slice's peaks, before it takes each row's.
+    fn handle_busy_rows(&mut self, _: &BTreeMap<RowId, Peaks>) {}
     fn handle_peaks(&mut self, row: RowId, slice: &Range<Epoch>, peaks: Peaks);
     /// The rows that it takes also where none of their traffic is saved.
     fn rows_even_if_idle(&self) -> Vec<RowId> {

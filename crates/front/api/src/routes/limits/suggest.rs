@@ -1,6 +1,6 @@
 //! Proposes limits for every row, and writes them into the customer file.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::iter::successors;
 use std::ops::Range;
 use std::sync::Arc;
@@ -36,6 +36,8 @@ const GOOD_WORTH: f64 = 100.0;
 const LATEST_SECONDS: i64 = 10;
 /// A slice is learned from if its rules hid no more than this part of what its busiest host was seen to get.
 const NEGLIGIBLE: f64 = 0.1;
+/// A flood that crosses a limit has at least this part of it in one whole second.
+const LEAST_FLOOD: f64 = 0.5;
 /// An alert or a rule ends this long after its flood.
 const QUIET_SECONDS: i64 = 60;
 
@@ -141,6 +143,8 @@ struct Learner {
     flooded_inside: HashMap<RowId, Vec<RowId>>,
     /// The rows with saved traffic so far. Any other may not have been carved out of the rows around it yet.
     seen: BTreeSet<RowId>,
+    /// The rows whose saved traffic in the present slice is enough to hold a flood.
+    loaded: BTreeSet<RowId>,
     hiding: HashMap<RowId, Vec<Hiding>>,
     /// The starts of the slices in which any row may have had a rule that left no record.
     unwatched: BTreeSet<Epoch>,
@@ -153,9 +157,24 @@ impl Reader for Learner {
         &self.plan.customers
     }
 
+    fn handle_busy_rows(&mut self, busy: &BTreeMap<RowId, Peaks>) {
+        let is_loaded = |(row, peaks): &(&RowId, &Peaks)| {
+            let limits = &self.plan.customers.row(**row).limits;
+            Level::ALL
+                .into_iter()
+                .zip(**peaks)
+                .any(|(level, peak)| limits.at(level).load(peak) >= LEAST_FLOOD)
+        };
+        self.loaded = busy.iter().filter(is_loaded).map(|(row, _)| *row).collect();
+    }
+
     fn handle_peaks(&mut self, row: RowId, slice: &Range<Epoch>, mut peaks: Peaks) {
-        // Wider rows come first, so this also holds for the slice in which a row was carved out.
-        let inside = self.flooded_inside.get(&row).into_iter().flatten().filter(|it| !self.seen.contains(it));
+        // A narrower row may not have been there at the time of its flood. Wider rows come first, so it is unseen in the slice in
+        // which it was carved out too. If it was away later, the flood shows in this row and not in its own.
+        let was_away = |inner: &&RowId| {
+            !self.seen.contains(inner) || (self.loaded.contains(&row) && !self.loaded.contains(inner))
+        };
+        let inside = self.flooded_inside.get(&row).into_iter().flatten().filter(was_away);
         let floods = inside.chain([&row]).filter_map(|it| self.floods.get(it)).flatten();
         let during = floods.filter(|(seconds, _)| seconds.start < slice.end && slice.start < seconds.end);
         let unseen = self.unwatched.contains(&slice.start).then_some(Flood::Unwatched);
@@ -201,6 +220,7 @@ pub(in crate::routes) async fn suggest(
         let mut learner = Learner {
             flooded_inside: flooded_inside(&plan.customers, &floods),
             seen: BTreeSet::new(),
+            loaded: BTreeSet::new(),
             plan,
             own,
             floods,
@@ -475,8 +495,9 @@ mod tests {
         let file = floodwall_config::SourceFile { path: "customers.csv".into(), text };
         let customers = floodwall_config::parse_customers(&file, &Default::default()).unwrap();
         let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
-        let (own, floods, flooded_inside, seen, hiding, unwatched, histories, totals) = Default::default();
-        Learner { plan, own, floods, flooded_inside, seen, hiding, unwatched, histories, totals }
+        let (own, floods, flooded_inside, seen, loaded, hiding, unwatched, histories, totals) =
+            Default::default();
+        Learner { plan, own, floods, flooded_inside, seen, loaded, hiding, unwatched, histories, totals }
     }
 
     #[test]
@@ -564,6 +585,32 @@ mod tests {
             let saved = Vec::from_iter(period.slices().map(|slice| slice.start));
             let proposals = learner.conclude(&period, &saved, TERMS, 9).0.proposals;
             assert_eq!(proposals.iter().any(|it| it.proposed.pps == 1_800_000), is_raised, "{carved_at}");
+        }
+    }
+
+    #[test]
+    fn a_flood_is_left_out_of_the_row_around_its_victims_if_it_shows_only_there() {
+        let period = Period { epochs: 0..420, slice_seconds: 60 };
+        for (victim, around, proposed) in [
+            (0, 600_000, None),
+            (10, 600_000, None),
+            (600_000, 500_000, Some(1_500_000)),
+            (0, 90_000, Some(270_000)),
+        ] {
+            let mut learner = learner("a,10.0.0.0/16,200k\na,10.0.0.7/32,200k", Policy::default());
+            learner.floods.insert(1, vec![(60..240, Flood::Rule)]);
+            learner.flooded_inside = flooded_inside(&learner.plan.customers, &learner.floods);
+            for slice in period.slices() {
+                let packets = if (60..240).contains(&slice.start) { [around, victim] } else { [10; 2] };
+                let peaks = packets.map(|packets| [Volume { packets, bytes: 0 }; 3]);
+                let busy = BTreeMap::from_iter((0..).zip(peaks).filter(|(_, it)| *it != Peaks::default()));
+                learner.handle_busy_rows(&busy);
+                busy.into_iter().for_each(|(row, peaks)| learner.handle_peaks(row, &slice, peaks));
+            }
+            let saved = Vec::from_iter(period.slices().map(|slice| slice.start));
+            let proposals = learner.conclude(&period, &saved, TERMS, 9).0.proposals;
+            let raised = proposals.iter().find(|it| it.level == Level::Host && it.proposed.pps > 200_000);
+            assert_eq!(raised.map(|it| it.proposed.pps), proposed, "{victim}, {around}");
         }
     }
 
