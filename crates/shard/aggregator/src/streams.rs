@@ -71,6 +71,8 @@ struct DeltaStream {
     newest_window: Epoch,
     /// The deltas that have come since the last acknowledgement.
     unanswered: RangeSet<u64>,
+    /// It is in no window, and its collector has no more of it. It is kept only in case a backup brings it back.
+    is_retired: bool,
 }
 
 impl DeltaStream {
@@ -188,7 +190,9 @@ impl Streams {
             hole_opened_at: None,
             newest_window: Epoch::MIN,
             unanswered: RangeSet::new(),
+            is_retired: false,
         });
+        stream.is_retired = false;
         stream.unanswered.insert(delta.sequence..after);
         if stream.merged.contains(&delta.sequence) {
             return false;
@@ -328,7 +332,9 @@ impl Streams {
         self.collectors.iter_mut().zip(0..).flat_map(move |(Collector { name, streams, .. }, id)| {
             let shared = shared.remove(&id).unwrap_or_default();
             let wants_replay = replays.contains(&id);
-            let due = streams.iter_mut().filter(move |(_, stream)| has_news || !stream.unanswered.is_empty());
+            let due = streams
+                .iter_mut()
+                .filter(move |(_, stream)| (has_news && !stream.is_retired) || !stream.unanswered.is_empty());
             due.map(move |(&incarnation, stream)| {
                 let unanswered = std::mem::take(&mut stream.unanswered);
                 let merged =
@@ -352,7 +358,7 @@ impl Streams {
     }
 
     /// Forgets the dead streams that are in no window from `horizon` on. If one of their deltas came again, it would pass for late
-    /// data. So the newest stay until their collector is back and has no more of them to send.
+    /// data. So the newest stay, for a collector that returns late or is restored from a backup.
     pub(crate) fn forget_before(&mut self, horizon: Epoch, now: Instant) {
         for id in 0..self.collectors.len() as CollectorId {
             let has_sent_all = self.unbroken_since(id, now).is_some_and(|at| now - at >= RESEND_WAIT);
@@ -361,7 +367,8 @@ impl Streams {
                 streams.extract_if(.., |_, stream| stream.newest_window < horizon && !stream.is_live(now));
             let mut dead = Vec::from_iter(dead);
             dead.sort_by_key(|(_, stream)| stream.newest_window);
-            streams.extend(dead.into_iter().rev().take(if has_sent_all { 0 } else { MOST_DEAD }));
+            dead.iter_mut().for_each(|(_, stream)| stream.is_retired |= has_sent_all);
+            streams.extend(dead.into_iter().rev().take(MOST_DEAD));
         }
     }
 }

@@ -151,6 +151,34 @@ async fn what_a_collector_resends_after_a_long_stop_supersedes_a_minute_only_if_
     }
 }
 
+/// A collector stops within a minute, is back long afterwards, and later still resends what the minute already has.
+async fn resend_from_a_backup(restarted_replica: Option<&'static str>) {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(45).await;
+    shard.run(2.0).await;
+    let spool = shard.collectors[0].sent.clone();
+    shard.collectors[0].running = false;
+    shard.run(260.0).await;
+    restarted_replica.into_iter().for_each(|name| shard.restart(name));
+    shard.restart_collector(0);
+    shard.run(30.0).await;
+    assert!(!saved(&mut shard, "a", start).await.superseded);
+    shard.collectors[0].send_spool(&spool);
+    shard.run(5.0).await;
+    assert!(!saved(&mut shard, "a", start).await.superseded, "a resend passed for late data");
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_restored_collector_resends_supersedes_no_minute_that_has_it() {
+    resend_from_a_backup(None).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a resend passed for late data"]
+async fn known_issue_a_restarted_replica_knows_a_resend_from_late_data() {
+    resend_from_a_backup(Some("a")).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_lone_replica_saves_nothing_until_a_sibling_is_back() {
     let mut shard = Shard::start().await;
