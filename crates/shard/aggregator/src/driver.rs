@@ -45,6 +45,7 @@ struct Health {
     silent_collectors: i64,
     archive: floodwall_archive::Health,
     suspicions: Vec<floodwall_model::Suspicion>,
+    has_compared_exports: bool,
     lesser_exports: Vec<(std::net::IpAddr, floodwall_model::NodeName)>,
 }
 
@@ -263,6 +264,7 @@ impl Driver {
             silent_collectors: self.metrics.silent_collectors.get(),
             archive: self.archive.health(),
             suspicions: self.replica.suspicions().to_vec(),
+            has_compared_exports: self.replica.has_compared_exports(self.now()),
             lesser_exports: self.replica.lesser_exports().cloned().collect(),
         };
         let has_waited = health.uncopied_windows == 0 || self.now().instant - self.started >= COPY_PATIENCE;

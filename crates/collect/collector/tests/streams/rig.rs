@@ -159,6 +159,10 @@ impl Rig {
         COLLECTORS.map(|name| !lesser.contains(&format!("{name:?}")))
     }
 
+    pub(crate) fn has_compared_exports(&self) -> bool {
+        self.monitor.detail().contains(r#""has_compared_exports":true"#)
+    }
+
     /// Runs until `ms`, or until a replica answers.
     async fn run(&mut self, ms: i64) -> Option<Reply> {
         loop {

@@ -56,3 +56,14 @@ async fn a_copy_whose_steady_loss_could_hide_any_lack_does_not_stand_in() {
     let mut rig = Rig::start(&[whole, lossy], 75).await;
     assert_eq!(stand_ins(&mut rig, 6..20).await, [[true, false]]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_replica_says_that_it_has_compared_the_exports_only_after_some_seconds() {
+    let whole = Export::new(Ipfix, 0..END);
+    let lesser = Export { lacks_one_in: Some(50), ..whole.second() };
+    let mut rig = Rig::start(&[whole, lesser], 75).await;
+    rig.run_until(0).await;
+    assert_eq!((rig.has_compared_exports(), rig.stand_ins()), (false, [true, true]));
+    rig.run_until(5000).await;
+    assert_eq!((rig.has_compared_exports(), rig.stand_ins()), (true, [true, false]));
+}

@@ -95,7 +95,13 @@ pub(super) async fn begin(
     }
     let (target, names) = resolve(&api, target).await?;
     let others = api.controller.drains();
-    let hearing = Hearing::assured(&api).await;
+    let refusal = |why: &str| Error::Refused(format!("{target} cannot be drained: {why}"));
+    let is_collector =
+        |name: &NodeName| api.plan().is_ok_and(|it| it.with_role(Role::Collector).any(|it| it.name == *name));
+    let hearing = match names.iter().any(is_collector) {
+        true => Hearing::assured(&api).await.map_err(refusal)?,
+        false => Hearing::default(),
+    };
     let Json(status) = cluster::status(State(api.clone())).await;
     let leaving = status.nodes.iter().filter(|node| names.contains(&node.name));
     let routers = |node: &cluster::Node| match node.role {
@@ -105,7 +111,7 @@ pub(super) async fn begin(
     let leaving = safety::Leaving::from_iter(leaving.map(|node| (node.name.clone(), routers(node))));
     let objections = safety::objections(&status.nodes, &leaving, &hearing);
     if !objections.is_empty() {
-        return Err(Error::Refused(format!("{target} cannot be drained: {}", objections.join("; "))));
+        return Err(refusal(&objections.join("; ")));
     }
     let mut warnings = Vec::from_iter(safety::edges_left_behind(&status.nodes, &leaving));
 

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use axum::extract::State;
 use floodwall_model::routers::ExportKind;
-use floodwall_model::{ExporterState, NodeName, Plan, Role};
+use floodwall_model::{ExporterState, NodeName, Plan, Role, ShardId};
 use itertools::Itertools;
 use serde::Deserialize;
+use tokio::time::{Instant, sleep};
 
 use super::cluster::{self, Exporter};
 use super::present::some_of;
@@ -16,6 +17,8 @@ use crate::Api;
 
 /// Two collectors measure one export's rate over different seconds, so a difference must show so many times in a row.
 const LOOKS: usize = 4;
+/// A replica that has just started, and hears every collector, has compared the exports by then.
+const COMPARES_WITHIN: Duration = Duration::from_secs(6);
 
 /// By an exporter's address, the collectors that now get all of its traffic.
 #[derive(Default)]
@@ -49,12 +52,21 @@ impl Hearing {
         hearing
     }
 
-    /// What may be relied on when a collector is to be stopped.
-    pub(super) async fn assured(api: &Api) -> Self {
+    /// What may be relied on when a collector is to be stopped, or why nothing may. It waits for replicas that have just started.
+    pub(super) async fn assured(api: &Api) -> Result<Self, &'static str> {
+        let until = Instant::now() + COMPARES_WITHIN;
+        while !has_each_compared(reports(api)) && Instant::now() < until {
+            sleep(Duration::from_millis(100)).await;
+        }
         let mut exporters = full_exports(api).await;
+        if !exporters.is_empty() && !has_each_compared(reports(api)) {
+            return Err(
+                "a shard's replicas are down, or have only just started to compare what the collectors get",
+            );
+        }
         // The replicas have not yet said whether a new export is a copy.
         exporters.retain(|it| it.health.state != ExporterState::WarmingUp);
-        Self::of(api, &exporters)
+        Ok(Self::of(api, &exporters))
     }
 
     pub(super) fn collectors(&self, router: IpAddr) -> impl Iterator<Item = &NodeName> {
@@ -66,15 +78,28 @@ impl Hearing {
     }
 }
 
+/// What a replica says of the exports.
+#[derive(Deserialize)]
+struct Report {
+    has_compared_exports: bool,
+    lesser_exports: Vec<(IpAddr, NodeName)>,
+}
+
+/// Each replica's shard, and its report if it runs.
+fn reports(api: &Api) -> impl Iterator<Item = (Option<ShardId>, Option<Report>)> {
+    cluster::members(api).filter(|(member, _)| member.role == Role::Aggregator).map(|(member, health)| {
+        (member.shard, health.filter(|it| it.up).and_then(|it| serde_json::from_str(&it.detail).ok()))
+    })
+}
+
 fn lesser_exports(api: &Api) -> BTreeSet<(IpAddr, NodeName)> {
-    #[derive(Deserialize)]
-    struct Report {
-        lesser_exports: Vec<(IpAddr, NodeName)>,
-    }
-    let replicas = cluster::members(api).filter(|(member, _)| member.role == Role::Aggregator);
-    let running = replicas.filter_map(|(_, health)| health.filter(|it| it.up));
-    let reports = running.filter_map(|it| serde_json::from_str::<Report>(&it.detail).ok());
-    reports.flat_map(|report| report.lesser_exports).collect()
+    reports(api).filter_map(|(_, report)| report).flat_map(|report| report.lesser_exports).collect()
+}
+
+/// A shard compares only the records of its own rows, so no other can speak for it.
+fn has_each_compared(reports: impl Iterator<Item = (Option<ShardId>, Option<Report>)>) -> bool {
+    let replicas = reports.map(|(shard, report)| (shard, report.is_some_and(|it| it.has_compared_exports)));
+    replicas.into_grouping_map().max().into_values().all(|has_compared| has_compared)
 }
 
 /// The routers that a collector had when this controller last heard it, or else when it was drained.
@@ -93,8 +118,13 @@ pub(super) fn routers_of(api: &Api, collector: &NodeName) -> Option<BTreeSet<IpA
 pub(super) async fn left_unheard(api: &Api, plan: &Plan) -> Option<String> {
     let stays = |name: &NodeName| plan.with_role(Role::Collector).any(|it| it.name == *name);
     api.plan().ok()?.with_role(Role::Collector).find(|it| !stays(&it.name))?;
-    let hearing = Hearing::assured(api).await;
-    let exporters = cluster::exporters(State(api.clone())).await.0.exporters;
+    let look = async || cluster::exporters(State(api.clone())).await.0.exporters;
+    look().await.iter().find(|it| it.is_live() && !stays(&it.collector))?;
+    let hearing = match Hearing::assured(api).await {
+        Ok(hearing) => hearing,
+        Err(doubt) => return Some(doubt.into()),
+    };
+    let exporters = look().await;
     let left =
         exporters.iter().filter(|it| it.is_live() && !stays(&it.collector)).map(|it| it.health.address);
     let (drains, now) = (api.controller.drains(), api.controller.now());
@@ -113,7 +143,7 @@ async fn full_exports(api: &Api) -> Vec<Exporter> {
     let mut thin = thin_exports(&exporters);
     for _ in 1..LOOKS {
         if !thin.is_empty() {
-            tokio::time::sleep(Duration::from_secs(1)).await;
+            sleep(Duration::from_secs(1)).await;
             thin = &thin & &thin_exports(&look().await);
         }
     }
@@ -131,4 +161,20 @@ fn thin_exports(exporters: &[Exporter]) -> BTreeSet<(IpAddr, NodeName)> {
         (health.records_per_second as f64) < 0.9 * most - 2.0 * most.sqrt()
     });
     thin.map(|it| (it.health.address, it.collector.clone())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_export_is_relied_on_until_a_running_replica_of_each_shard_has_compared_them() {
+        let has_compared = |replicas: [Option<bool>; 4]| {
+            let report = |has_compared_exports| Report { has_compared_exports, lesser_exports: Vec::new() };
+            has_each_compared([0, 0, 1, 1].map(Some).into_iter().zip(replicas.map(|it| it.map(report))))
+        };
+        assert!(has_compared([Some(true), None, Some(false), Some(true)]));
+        assert!(!has_compared([Some(true), Some(true), Some(false), None]));
+        assert!(!has_compared([Some(true), Some(true), None, None]));
+    }
 }

@@ -17,6 +17,8 @@ use crate::{Now, minute_of};
 
 /// A running collector has reached a new replica by then.
 const CONNECTS_WITHIN: Duration = Duration::from_secs(6);
+/// A new replica compares the exports for as long as a new export warms up.
+const COMPARES_FOR: Duration = Duration::from_secs(5);
 /// The last parcels of a replay have been counted or left out by then.
 const PARCELS_WAIT: Duration = Duration::from_secs(2);
 /// A minute gives up on a replay that has stood still for this long, as when a collector has lost some of its deltas.
@@ -31,6 +33,15 @@ impl Replica {
     pub fn handle_were_saved(&mut self, minutes: RangeSet<Epoch>) {
         self.were_saved.extend(minutes);
         self.were_saved.remove(minute_of(self.started.time.epoch())..Epoch::MAX);
+    }
+
+    /// Until then [`Self::lesser_exports`] may lack any, since what its earlier life knew is gone.
+    pub fn has_compared_exports(&self, now: Now) -> bool {
+        let is_heard = |id| {
+            self.streams.unbroken_since(id, now.instant).is_some_and(|at| now.instant - at >= COMPARES_FOR)
+        };
+        now.instant - self.started.instant >= CONNECTS_WITHIN + COMPARES_FOR
+            || self.collectors_of(now.time.epoch() - 59).all(is_heard)
     }
 
     /// The recent minutes that need no deltas: they are saved, or this shard never had them.

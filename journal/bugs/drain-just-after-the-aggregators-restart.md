@@ -1,0 +1,13 @@
+# A drain trusted replicas that had compared nothing
+
+**Found by** an independent, model-run test of the [earlier fix](drain-trusts-a-copy-without-ipv6.md).
+
+**How it showed.** Just after all aggregators had restarted, a collector was drained although the other got none of its router's IPv6 records. An IPv6 flood then passed.
+
+**Cause.** Replicas name the exports that lack something, and an empty list was taken to mean that none does. A new replica's list is empty too, and a stopped one has none.
+
+**Fix.** A replica says whether it has compared the exports. It has once it has heard every collector for 5 s, which is a new export's warm-up, or has run for 11 s. A collector's drain or retirement needs such a replica in each shard, and waits up to 6 s for one.
+
+**Cost.** Both are refused while a whole shard is down. A part of an export that stopped before the restart is forgotten, as it was.
+
+**Tests.** `a_new_replica_says_that_it_has_compared` in `crates/collect/collector`, `no_export_is_relied_on_until` in `crates/front/api`, and `ops/drain_just_after_the_aggregators_restart`.
