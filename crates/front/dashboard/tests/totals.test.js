@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { SERVER, press, see, withBrowser } from "./browser.js";
+import { SERVER, agree, press, see, withBrowser } from "./browser.js";
 import { Cluster, eventually } from "./cluster.js";
 
 const CUSTOMERS = `customer,prefix,host_pps
@@ -149,4 +149,17 @@ test("an ended alert says that it was one, a long list of vectors says that it i
   await press(tokens, "Add a token…");
   await tokens.getByLabel("Expires after").fill("1e30");
   await tokens.locator("input[name=days]:invalid").waitFor();
+});
+
+test("a total stays when the row that gives it is removed", async () => {
+  await cluster.output("customer", "set", "bolt", "198.19.0.0/24", "customer_pps=700k");
+  await cluster.output("customer", "set", "bolt", "198.19.1.0/24", "host_pps=1M");
+  const page = await signedIn("settings?tab=customer&name=bolt");
+  await page.locator("tr", { hasText: "198.19.0.0/24" }).getByRole("button", { name: "Remove…" }).click();
+  await agree(page, "Remove");
+  await see(page, "Saved as plan");
+  /** @type {Record<string, string>[]} */
+  const rows = (await cluster.get(SERVER, "customers/bolt")).rows;
+  const totals = Object.fromEntries(rows.map((row) => [row.prefix, row.customer_pps]));
+  assert.deepEqual(totals, { "198.19.1.0/24": undefined, "*": "700k" });
 });

@@ -23,8 +23,9 @@ const USUAL = [
   "prefix_pps",
   "prefix_bps",
 ];
+const TOTALS = ["customer_pps", "customer_bps"];
 /** The form offers these too, and the table shows them once they are set. */
-const OPTIONAL = ["customer_pps", "customer_bps", "outbound_pps", "outbound_bps", "hold"];
+const OPTIONAL = [...TOTALS, "outbound_pps", "outbound_bps", "hold"];
 
 /** @type {Tab} */
 export const customerTab = ({ name }) => {
@@ -94,12 +95,7 @@ export const customerTab = ({ name }) => {
         ? "The customer's empty cells then take the cluster's defaults."
         : "Its addresses fall to the next wider row, or are no longer counted or protected.",
     );
-    confirm(`Remove ${row.prefix}?`, "Remove", effect, () =>
-      save(
-        now,
-        now.rows.filter((other) => other !== row),
-      ),
-    );
+    confirm(`Remove ${row.prefix}?`, "Remove", effect, () => save(now, without(now.rows, row)));
   }
 
   /** @param {Customer} now @param {boolean} isAdmin */
@@ -149,6 +145,19 @@ export const customerTab = ({ name }) => {
     ];
   };
 };
+
+/**
+ * A total is for the other rows too, so it moves to the `*` row unless one of them gives it.
+ * @param {Cells[]} rows @param {Cells} row
+ */
+function without(rows, row) {
+  const rest = rows.filter((other) => other !== row);
+  const totals = TOTALS.filter((heading) => row[heading] && !rest.some((other) => other[heading]));
+  if (row.prefix === "*" || rest.length === 0 || totals.length === 0) return rest;
+  const defaults = rest.find((other) => other.prefix === "*") ?? { prefix: "*" };
+  const moved = Object.fromEntries(totals.map((heading) => [heading, row[heading]]));
+  return [...rest.filter((other) => other !== defaults), { ...defaults, ...moved }];
+}
 
 /** @param {Cells[]} rows @param {string[]} [more] */
 function headings(rows, more = []) {
