@@ -24,7 +24,7 @@ const MOST_CHANGES: usize = 100;
 const ROW: &str = "";
 const LISTED: &str = "listed";
 
-/// What a file says, whatever its layout: a customer file's rows by prefix, or a configuration's nodes and tables.
+/// What a file says, whatever its layout: a customer file's rows by prefix, or a configuration's nodes, routers and tables.
 type Rows = BTreeMap<String, Cells>;
 
 /// The changes of each pulled plan, oldest first, to the configuration and to the customer file.
@@ -113,7 +113,11 @@ impl Pulled {
         for Change { cell, before, after, .. } in pulled.customers.iter_mut().flatten() {
             [*before, *after] = [&*before, &*after].map(|text| plain_form(cell, text, '.'));
         }
-        // Nor did they keep former values apart.
+        // They noted a whole router as one cell, which no file has now.
+        for changes in &mut pulled.config {
+            changes.retain(|it| !(it.row == "[exporters]" && it.cell.starts_with("router ")));
+        }
+        // They did not keep former values apart.
         let changes = pulled.config.iter().chain(&pulled.customers).flatten().chain(&pulled.own);
         pulled.former.extend(changes.map(|it| [&*it.row, &it.cell, &it.before]));
         pulled
@@ -147,7 +151,7 @@ impl Pulled {
             let now = |change: &Change| value(&rows, &change.row, &change.cell);
             let lacks: Vec<_> = changes.iter().filter(|it| now(it) == Some(&it.before)).collect();
             let has: Vec<_> = changes.iter().filter(|it| now(it) == Some(&it.after)).collect();
-            if lacks.len() > has.len() {
+            if lacks.len() >= has.len().max(1) {
                 missed = Some(lacks[0].row.clone());
             } else if has.iter().any(|it| !it.is_return) {
                 break;
@@ -236,8 +240,13 @@ fn value<'a>(rows: &'a Rows, row: &str, cell: &str) -> Option<&'a str> {
 
 /// Hooks and the customer file's name are each folder's own, and are left out.
 fn config_rows(mut file: toml::Table) -> Rows {
-    let nodes = file.remove("node").and_then(|nodes| nodes.try_into::<Vec<toml::Value>>().ok());
-    let nodes = nodes.into_iter().flatten().filter_map(|it| Some((it.get("name")?.as_str()?.to_owned(), it)));
+    let named = |list: Option<toml::Value>, key: &'static str| {
+        let list = list.and_then(|list| list.try_into::<Vec<toml::Value>>().ok());
+        list.into_iter().flatten().filter_map(move |it| Some((it.get(key)?.as_str()?.to_owned(), it)))
+    };
+    let nodes = named(file.remove("node"), "name");
+    let routers = file.get_mut("exporters").and_then(|it| it.as_table_mut()?.remove("router"));
+    let routers = named(routers, "address").map(|(address, it)| (format!("router {address}"), it));
     let empty = || toml::Table::new().into();
     let tables = ["limits", "policy", "exporters"]
         .map(|it| (format!("[{it}]"), file.remove(it).unwrap_or_else(empty)));
@@ -251,7 +260,7 @@ fn config_rows(mut file: toml::Table) -> Rows {
         }
         cells
     };
-    nodes.chain(tables).map(|(name, table)| (name, cells(table))).collect()
+    nodes.chain(routers).chain(tables).map(|(name, table)| (name, cells(table))).collect()
 }
 
 #[cfg(test)]
@@ -356,6 +365,32 @@ mod tests {
                 after_pulls(&[&old, &with(former), "a,::1 c,::3", &with(between), &with(former)]);
             assert!(is_older(&old) && !is_older(&with(former)) && !is_older(&with("7k")));
         }
+    }
+
+    #[test]
+    fn a_copy_is_known_though_half_of_the_latest_change_has_been_typed_into_it() {
+        let mut is_older = after_pulls(&["a,10.0.0.1,1k,1G", "a,10.0.0.1,9k,9G"]);
+        assert!(is_older("a,10.0.0.1,9k,1G") && !is_older("a,10.0.0.1,9k,5G"));
+        let mut is_older = after_pulls(&["a,::1 b,::2", "a,::1 c,::3"]);
+        assert!(is_older("a,::1") && !is_older("a,::1 c,::3,5k"));
+    }
+
+    #[test]
+    fn an_edit_of_a_router_is_told_from_an_older_copy_of_it() {
+        let old = "[[exporters.router]]\naddress = '192.0.2.1'\nname = 'ams'\n";
+        let (new, mut pulled) = (format!("{old}sampling_rate = 500\n"), Pulled::default());
+        pulled.note(Kind::Config, old, &new);
+        let mut renamed = |text: &str| pulled.missed_by(Kind::Config, &text.replace("ams", "ams-1"));
+        assert_eq!((renamed(old), renamed(&new)), (Some("router 192.0.2.1".into()), None));
+    }
+
+    #[test]
+    fn a_router_that_an_earlier_release_noted_as_one_cell_refuses_no_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let change = r#"row = "[exporters]", cell = 'router { address = "192.0.2.1" }', before = "", after = "listed""#;
+        fs::write(path(dir.path()), format!("customers = []\nconfig = [[{{ {change} }}]]\n")).unwrap();
+        let (mut pulled, text) = (Pulled::read(dir.path()), "[[exporters.router]]\naddress = '192.0.2.1'\n");
+        assert_eq!((pulled.config.len(), pulled.missed_by(Kind::Config, text)), (1, None));
     }
 
     #[test]
