@@ -264,22 +264,31 @@ fn check_numbers(record: &StringRecord, header: &Header) -> Result<(), String> {
         ) {
             continue;
         }
-        let next = record.get(index + 1).unwrap_or_default();
-        let is_scaled = digits(next) <= 3
-            && next[digits(next)..].trim_start().starts_with(['k', 'K', 'M', 'G', 'T', 'E']);
+        let [next, third] = [1, 2].map(|ahead| record.get(index + ahead).unwrap_or_default().trim());
+        let number = match column {
+            Column::Action => cell.trim_start_matches(|c: char| !c.is_ascii_digit()),
+            _ => cell,
+        };
+        let unit = next[digits(next)..].trim_start();
+        let is_scaled = (1..=3).contains(&digits(next)) && unit.starts_with(['k', 'K', 'M', 'G', 'T', 'E']);
+        let is_rate = !unit.is_empty()
+            && [Unit::Packets, Unit::Bits].iter().any(|it| rate::parse(next, *it, '.').is_ok());
         let goes_on = match header.columns.get(index + 1) {
-            Some(Column::Remark) => digits(next) == 3 || next == "00" || digits(next) > 0 && is_scaled,
-            _ => cell.len() <= 2 && digits(next) > 0 && is_scaled,
+            Some(Column::Remark) if number.len() > 3 => next == "000",
+            Some(Column::Remark) => {
+                let is_group = digits(next) == 3
+                    || next == "00"
+                    || (next.len() == 2 && digits(next) == 2 && digits(third) == 3);
+                is_group || is_scaled || (digits(next) > 0 && is_rate)
+            }
+            _ => number.len() <= 2 && is_scaled,
         };
         // A file that separates its cells with commas has no decimal comma. Of any other, that is only a guess.
         if header.delimiter != b',' && rate::needs_decimal_mark(cell) {
             return Err(format!(
                 "{cell:?} could be read in two ways; write it with no separator, or with fewer decimals"
             ));
-        } else if header.delimiter == b','
-            && (1..=3).contains(&cell.len())
-            && digits(cell) == cell.len()
-            && goes_on
+        } else if header.delimiter == b',' && !number.is_empty() && digits(number) == number.len() && goes_on
         {
             return Err(format!(
                 "\"{cell},{next}\" could be one number or two cells; leave its comma out, or write a unit after {cell}"

@@ -190,6 +190,29 @@ fn a_limit_that_could_be_a_thousand_times_higher_is_refused() {
 }
 
 #[test]
+fn a_number_whose_second_half_lands_in_the_notes_is_refused() {
+    let try_row = |headings, cells| read(format!("customer,prefix,{headings}\na,10.0.0.0/8,{cells}\n"));
+    for cells in ["1,5m", "1,5 mpps", "1500,000", "200, 000", "2,50,000"] {
+        assert!(try_row("host_pps,Notes,More", cells).expect_err(cells).contains("could be"), "{cells}");
+    }
+    assert!(try_row("action,Notes", "rate-limit 1,5G").unwrap_err().contains("could be"));
+    for cells in ["1500,100", "200000,100", "50,5 main street", "50,12,rack", "200k,000"] {
+        try_row("host_pps,Notes,More", cells).unwrap();
+    }
+    try_row("host_pps,hold", "50,5m").unwrap();
+    try_row("action,Notes", "rate-limit 100M,5G").unwrap();
+}
+
+/// Each could also be one number, but files that mean two cells look the same, and must keep working.
+#[test]
+fn a_hold_beside_a_short_number_is_a_cell_of_its_own() {
+    for (headings, cells) in [("host_pps,hold", "250,500"), ("hold,Notes", "500,400")] {
+        let customers = read(format!("customer,prefix,{headings}\na,10.0.0.0/8,{cells}\n")).unwrap();
+        assert_eq!(customers.rows()[0].limits.hold_s(), Some(500));
+    }
+}
+
+#[test]
 fn a_faulty_row_is_not_lost_inside_a_quote_or_above_the_header() {
     let faulty = [
         "Bolt, Inc,198.19.0.0/16,",
