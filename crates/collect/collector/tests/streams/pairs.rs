@@ -73,8 +73,7 @@ async fn a_move_off_a_slow_path_with_fresh_numbers_equals_a_new_router_beside_on
 }
 
 /// The one router is at its limit and no higher, so only its copy could get it blocked. The flood's block waits until the two differ.
-#[tokio::test(start_paused = true)]
-async fn a_new_copy_that_is_four_seconds_quicker_equals_a_shared_flood_for_as_long() {
+async fn crossing_beside_a_quicker_export(is_flood: bool) -> Option<i64> {
     let first = Export { senders: Senders::Flood(14_300, 1 << 24), ..Export::new(Ipfix, 0..END) };
     let new = Export { during: 18_300..END, ..first.elsewhere() };
     let behind = Export {
@@ -87,11 +86,21 @@ async fn a_new_copy_that_is_four_seconds_quicker_equals_a_shared_flood_for_as_lo
     };
     let (innocent, flood) = ([Export { delay: (0, 4_000), ..first }, new.clone()], [behind, new]);
     assert!(bytes(&innocent, 22_300) == bytes(&flood, 22_300));
-    for (exports, is_flood) in [(innocent, false), (flood, true)] {
-        let mut rig = Rig::start(&exports, 100).await;
-        rig.run_until(END).await;
-        assert_eq!(rig.crossed_at.map(|at| (22_300..24_000).contains(&at)), is_flood.then_some(true));
-    }
+    let mut rig = Rig::start(&if is_flood { flood } else { innocent }, 100).await;
+    rig.run_until(END).await;
+    rig.crossed_at
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_copy_that_is_four_seconds_quicker_equals_a_shared_flood_for_as_long() {
+    assert_eq!(crossing_beside_a_quicker_export(false).await, None);
+    assert!(crossing_beside_a_quicker_export(true).await.is_some_and(|at| (22_300..24_000).contains(&at)));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "it is late"]
+async fn known_issue_a_shared_flood_is_blocked_within_a_second_of_differing_from_a_copy() {
+    assert!(crossing_beside_a_quicker_export(true).await.unwrap() < 23_300, "it is late");
 }
 
 /// Two samples of the same packets have no more records in common than one each of twice as many.
