@@ -27,4 +27,4 @@ An impossibility needs two situations that the system cannot tell apart and that
 | blocks behind softflowd's and pmacct's caches | Agree. The deadline runs from when a record leaves the router, and a test asserts it. |
 | long flows that expire in turn, fragments that `nfprobe` omits, and records with no upper ends | Agree with the arguments. Their tests were not read. |
 
-Both rewritten scripts moved to `timed.txt`, so CI no longer runs them. The rows that were put back have no test that is expected to fail.
+Both rewritten scripts moved to `timed.txt`, so CI no longer runs them. Each row that was put back has since been given a test that is expected to fail, in place of the two that asserted the wrong side.

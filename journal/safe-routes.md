@@ -136,7 +136,7 @@ in each line apart. A later reading [did not accept](known-issues-of-0.6.0.md) t
 | More drops begin at once than the allowance can cut, and a session then returns. The trusted source is owed its passage. | The same, but no session is reset, the router installs 250 routes a second, and 150 floods follow. Their blocks are owed in 3 s. The cuts of 80 alone would take 10 s. | The drops past the allowance come whole, each after its sparing route. | `a_burst_whose_cuts_would_miss_the_deadline` |
 | 80 cut drops end together at a fast router. All are owed their ends within 5 s, which a pace of 250 a second would miss by as much again. | The same, but the router installs 250 routes a second, and a flood follows. Its block is owed in 3 s. | They are withdrawn at once, and the block is sent without waiting. | `however_many_cut_drops_end` |
 | A rule limits a flood from all over the Internet, and no session is reset. Only one route for all sources holds it to its rate. | The same, but a session returns and gets that route before the one that spares a trusted source. | The rate limit stays one route, and the sparing route is sent first. | `a_rate_limit_keeps_one_route` |
-| A rate limit has two routes, and the next second's traffic is all in one, at its rate. It is owed its passage. | The same routes, but the traffic is that rate in each. Only halves would hold it to one rate, and FlowSpec has no limit that routes share. | Each route has its match's whole rate. One route for a list of protocols would be refused, with no sign, by some routers. | `each_route_of_a_rate_limit` |
+| A rate limit has two routes, and the next second's traffic is all in one, at its rate. It is owed its passage. | The same routes, but the traffic is that rate in each. Only halves would hold it to one rate, and FlowSpec has no limit that routes share. | Each route has its match's whole rate. One route for a list of protocols would be refused, with no sign, by some routers. | `known_issue_a_rate_limit_of_several_routes`, since [the pair does not hold](known-issues-of-0.6.0.md#put-back) |
 | A full edge has floods on either side of a never-block address, and no session is reset. A cover with a sparing route would stop both. | The same, but a session returns and gets the cover first, which drops that address. | No such cover is made. The later flood gets the routes that are left, and is `pending`. | `edges/flood_beside_a_hole_leaks_at_a_full_edge` |
 | A large flood needs the budget's last route, and no other flood changes. It is owed its block. | The same, but another flood then moves past its route. A free place would have let the wider route come first. | The place is given. The route that leaks goes one update before its successor comes. | `with_no_place_free_a_flood_that_gets_past_its_route` |
 | An upgrade finds a wide block with a hole at a full edge, and no session is ever reset. Keeping those two routes would stop the whole flood. | The same, but a session returns and gets the block first. Keeping them would drop a never-block address. | The widest pieces that fit replace them, and the rule is `pending`. | `a_wide_block_with_a_sparing_route_gives_way_to_the_widest_pieces_that_fit_and_never_hits_its_hole` |

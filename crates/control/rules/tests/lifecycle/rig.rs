@@ -173,6 +173,8 @@ pub(crate) struct Rig {
     versions: [u64; 2],
     /// What no rule matches of the first customer's traffic, if its total is read.
     pub(crate) left_of_total: Option<u64>,
+    /// A router that has carried none of any flood is silent.
+    pub(crate) lacks_a_bystander: bool,
     pub(crate) plan: Plan,
     pub(crate) plans: Plans,
     pub(crate) now: Time,
@@ -226,6 +228,7 @@ impl Rig {
             plan,
             plans,
             left_of_total: None,
+            lacks_a_bystander: false,
             now: Time(1_800_000_000_000),
             instant: Instant(1),
             late,
@@ -542,7 +545,7 @@ impl Rig {
                 self.ledger.filters().map(|filter| part(&filter, 1).sum(filter.classes)).sum::<Volume>();
             let total = |left| ("acme".into(), CustomerExport { left, judged: left + ruled });
             let customers = Vec::from_iter(self.left_of_total.map(packets).map(total));
-            let (is_all_heard, readings) = (missing_part < 1.0, readings.collect());
+            let (is_all_heard, readings) = (missing_part < 1.0 && !self.lacks_a_bystander, readings.collect());
             self.account().handle_readings(
                 0,
                 Readings {

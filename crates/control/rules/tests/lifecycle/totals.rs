@@ -48,6 +48,17 @@ fn a_total_that_is_not_read_holds_them_until_it_is_removed() {
 }
 
 #[test]
+#[should_panic(expected = "the total's rules are held")]
+fn known_issue_a_silent_router_that_carried_none_of_a_totals_flood_holds_none_of_its_rules() {
+    let mut rig = picked();
+    rig.flood("10.0.0.8/32", Class::Icmp);
+    rig.lacks_a_bystander = true;
+    rig.pass(65, &Second::quiet());
+    assert!(!rig.targets().contains(&"10.0.0.8/32".into()), "a host's own rule is held");
+    assert!(rig.targets().is_empty(), "the total's rules are held");
+}
+
+#[test]
 fn a_rule_for_another_limit_does_not_wait_for_the_total_unless_it_was_widened_for_that() {
     let mut rig = picked();
     ["10.0.0.8/32", "10.0.0.9/32"].into_iter().for_each(|target| rig.flood(target, Class::Icmp));

@@ -147,10 +147,11 @@ async fn a_block_behind_the_withdrawals_of_fifteen_cuts_is_in_time_at_a_slow_rou
     assert!(queue_after_ends(15).await <= IN_TIME);
 }
 
-/// A fast router is owed all 80 ends at once, and BGP does not tell it from a slow one, at which the block then waits.
 #[tokio::test(start_paused = true)]
-async fn a_block_is_sent_behind_nothing_but_the_withdrawals_of_the_cuts_that_have_just_ended() {
-    assert_eq!(queue_after_ends(80).await, 80 * 33 + 2);
+#[should_panic(expected = "the block is update 2642")]
+async fn known_issue_a_block_does_not_wait_for_the_withdrawals_of_cuts_that_have_just_ended() {
+    let queue = queue_after_ends(80).await;
+    assert!(queue <= IN_TIME, "the block is update {queue}");
 }
 
 #[tokio::test(start_paused = true)]
