@@ -249,6 +249,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Usual traffic earned and held a blackhole](usual-traffic-held-a-blackhole.md)
 - [An unrelated rate limit kept an ending order in a shared counter](rate-limit-kept-an-order-in-a-shared-counter.md)
 - [A drop was refused for packets that were only redirected](drop-refused-under-a-redirect.md)
+- [A redirect lifted matches whose action an operator had chosen](redirect-lifted-chosen-matches.md)
+- [A small nftables rate limit dropped everything](small-rate-limit-dropped-all.md)
 - [An expired order stayed for another match's flood](expired-order-stayed.md)
 - [An order that ran out left a whole protocol dropped, or a gap beside another match](order-ended-as-a-whole-protocol.md)
 - [Counters were taken for a flood that they did not prove](counters-taken-for-the-wrong-flood.md)

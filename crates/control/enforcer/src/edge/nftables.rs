@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::process::Stdio;
 use std::sync::Arc;
 
-use floodwall_model::{Filter, Match, Volume};
+use floodwall_model::{Filter, LONGEST_PACKET, Match, Volume};
 use ipnet::IpNet;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -258,7 +258,10 @@ impl Known {
             script.extend(is_there.then(|| format!("delete limit {TABLE} {limit}")));
             // The kernel multiplies the rate by a second's nanoseconds, which must fit in 64 bits.
             let bytes = (bps / 8).clamp(1, u64::MAX / 1_000_000_000);
-            script.push(format!("add limit {TABLE} {limit} {{ rate over {bytes} bytes/second; }}"));
+            // The bucket holds a second's worth and the burst, and no packet passes that is longer than that.
+            let burst = u64::from(LONGEST_PACKET).checked_sub(bytes).filter(|it| *it > 0);
+            let burst = burst.map_or(String::new(), |it| format!(" burst {it} bytes"));
+            script.push(format!("add limit {TABLE} {limit} {{ rate over {bytes} bytes/second{burst}; }}"));
             self.genuine.insert(limit.clone(), None);
         }
         let Chain { rules, digest, .. } = chain;

@@ -545,7 +545,8 @@ impl Rig {
                 self.ledger.filters().map(|filter| part(&filter, 1).sum(filter.classes)).sum::<Volume>();
             let total = |left| ("acme".into(), CustomerExport { left, judged: left + ruled });
             let customers = Vec::from_iter(self.left_of_total.map(packets).map(total));
-            let (is_all_heard, readings) = (missing_part < 1.0 && !self.lacks_a_bystander, readings.collect());
+            let (is_all_heard, readings) =
+                (missing_part < 1.0 && !self.lacks_a_bystander, readings.collect());
             self.account().handle_readings(
                 0,
                 Readings {

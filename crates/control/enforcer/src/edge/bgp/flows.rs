@@ -22,6 +22,8 @@ pub(super) struct Part {
     pub(super) action: Action,
     /// It sends the traffic to the scrubbing centre. Its `action` is then the strictest of its filter's.
     pub(super) redirects: bool,
+    /// It is an operator's rate limit that comes ahead of any redirect.
+    pub(super) stays_ahead: bool,
 }
 
 /// What a route does. The stricter is the less.
@@ -73,14 +75,18 @@ impl Untrusted {
 }
 
 impl Part {
+    pub(super) fn of(Match { selector, action }: Match) -> Self {
+        Self { selector: Some(selector), action, redirects: false, stays_ahead: false }
+    }
+
     pub(super) fn all_of(matches: impl Iterator<Item = Match>) -> Vec<Self> {
-        let part = |Match { selector, action }| Self { selector: Some(selector), action, redirects: false };
-        let mut parts: Vec<_> = matches.map(part).collect();
-        let whole = |action| Protocol::ALL.map(|it| part(Match { selector: Selector::whole(it), action }));
+        let mut parts: Vec<_> = matches.map(Self::of).collect();
+        let whole =
+            |action| Protocol::ALL.map(|it| Self::of(Match { selector: Selector::whole(it), action }));
         let is_for_all = |action: &Action| whole(*action).iter().all(|it| parts.contains(it));
         if let Some(action) = parts.iter().map(|it| it.action).find(is_for_all) {
             parts.retain(|it| it.action != action);
-            parts.insert(0, Self { selector: None, action, redirects: false });
+            parts.insert(0, Self { selector: None, action, redirects: false, stays_ahead: false });
         }
         parts
     }
@@ -100,7 +106,14 @@ impl Part {
 
     fn is_stricter_than(self, other: Self) -> bool {
         self.verb() < other.verb()
-            && (self.action == Action::Drop || self.action.allowed_bps() < other.action.allowed_bps())
+            && (self.stays_ahead
+                || self.action == Action::Drop
+                || self.action.allowed_bps() < other.action.allowed_bps())
+    }
+
+    /// Whether it lets packets through that another would stop.
+    pub(super) fn shields(self, other: Self) -> bool {
+        other.action.allowed_bps() < self.action.allowed_bps() && self.within(other).is_some()
     }
 
     /// The part of it that another hits too.

@@ -181,7 +181,12 @@ fn claims(filters: &Filters, terms: Terms<'_>, flowspec: &Flowspec) -> Vec<Claim
             &filter.seniority,
         );
         let strictest = parts.iter().map(|part| part.action).min_by_key(|action| action.allowed_bps());
-        let redirect = Part { selector: None, action: strictest.unwrap_or_default(), redirects: true };
+        let redirect = Part {
+            selector: None,
+            action: strictest.unwrap_or_default(),
+            redirects: true,
+            stays_ahead: false,
+        };
         let filtering = remainder(filter.target, &filter.except).into_iter();
         let filtering = filtering.flat_map(|piece| parts.iter().map(move |part| (piece, *part)));
         let redirecting = redirected(filter, terms, flowspec).into_iter().map(|piece| (piece, redirect));
@@ -397,6 +402,17 @@ impl Table<'_> {
         }
     }
 
+    /// What stays of a part beside its filter's redirect. One for all traffic may have taken chosen matches in.
+    fn firm_parts(&self, target: IpNet, part: Part) -> Vec<Part> {
+        if self.is_firm(target, part) {
+            return vec![part];
+        }
+        let ordered = self.filters[&target].ordered().iter();
+        let taken_in = ordered.filter(|it| part.selector.is_none() && it.action == Some(part.action));
+        let matches = taken_in.map(|it| Match { selector: it.selector, action: part.action });
+        possible(matches, target, self.terms.trusted).map(Part::of).collect()
+    }
+
     /// A redirected filter keeps its places, so that there is room for it to step back down. Filters that share a route
     /// each keep one too, since they may part.
     fn places(&self, piece: IpNet) -> usize {
@@ -430,18 +446,34 @@ impl Table<'_> {
         };
         let wider = std::iter::successors(around, IpNet::supernet).flat_map(|it| self.at(it));
         let wider: Vec<_> = wider.filter(is_repeated).collect();
-        let is_redirected = |target: IpNet| {
-            own.iter()
-                .chain(&wider)
-                .any(|it| it.target() == target && it.part.redirects && !self.is_withheld(it))
+        let redirects = |claims: &[&Claim], target: IpNet| {
+            redirecting
+                && claims.iter().any(|it| it.target() == target && it.part.redirects && !self.is_withheld(it))
         };
-        let is_live = |&(target, part): &(IpNet, Part)| match part.redirects {
-            true => redirecting,
-            false => !(redirecting && is_redirected(target)) || self.is_firm(target, part),
-        };
-        let [own, wider] = [&own, &wider].map(|all| {
-            self.parts(all.iter().copied()).into_iter().filter(is_live).map(|(_, part)| part).collect_vec()
+        let parts = [&own, &wider].map(|all| self.parts(all.iter().copied()));
+        // The floods' matches that a redirect here takes the place of.
+        let replaced = parts.iter().flatten().filter(|&&(target, part)| {
+            !part.redirects && redirects(&own, target) && !self.is_firm(target, part)
         });
-        self.overlaps.flows(own, wider)
+        let replaced = replaced.map(|(_, part)| *part).collect_vec();
+        // A chosen rate limit comes ahead of a redirect, unless such a flood would then pass unscrubbed.
+        let shields = |part: Part| !part.redirects && replaced.iter().any(|flood| part.shields(*flood));
+        let live = |&(target, part): &(IpNet, Part)| {
+            let left = match part.redirects {
+                true => Vec::from_iter(redirecting.then_some(part)),
+                false if redirects(&own, target) || redirects(&wider, target) => {
+                    self.firm_parts(target, part)
+                }
+                false => vec![part],
+            };
+            let is_chosen_limit =
+                move |it: Part| !it.redirects && it.is_lenient() && self.is_firm(target, it);
+            left.into_iter().map(move |it| Part { stays_ahead: is_chosen_limit(it), ..it })
+        };
+        let [own, wider] = parts.each_ref().map(|all| all.iter().flat_map(live));
+        self.overlaps.flows(
+            own.filter(|it| !(it.stays_ahead && shields(*it))).collect(),
+            wider.map(|it| Part { stays_ahead: it.stays_ahead && !shields(it), ..it }).collect(),
+        )
     }
 }

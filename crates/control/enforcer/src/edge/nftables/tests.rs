@@ -170,3 +170,13 @@ async fn an_ending_order_counts_apart_only_what_no_match_that_stays_would_hit() 
         assert_eq!(counted, due);
     }
 }
+
+#[tokio::test]
+#[ignore = "needs root and nftables"]
+async fn a_rate_limit_of_under_a_packet_a_second_still_lets_one_through() {
+    let (mut edge, target) = (start().await, net("10.0.0.7/32"));
+    let limit = Match { selector: Selector::whole(Protocol::Udp), action: Action::RateLimit { bps: 8 } };
+    install(&mut edge, target, vec![limit], &[]).await;
+    (0..3).for_each(|_| send(Packet { length: 1400, ..Packet::to("10.0.0.7") }, false));
+    assert_eq!(edge.inspect().await.unwrap().iter().map(|it| it.dropped.packets).sum::<u64>(), 2);
+}

@@ -117,6 +117,37 @@ fn beside_a_redirect_only_the_matches_whose_action_an_operator_chose_stay() {
 }
 
 #[test]
+fn a_chosen_drop_stays_beside_a_redirect_whose_filter_has_every_protocol() {
+    let mut bench = Bench::new(10);
+    let diverted = Filter { mitigation: Mitigation::Divert, ..filter(host(1), &Class::ALL) };
+    bench.put(ordered(diverted, "udp length 300", Some(Action::Drop), 1));
+    let verdict = |length| bench.router().verdict(Packet { length, ..Packet::to("10.1.0.1") });
+    assert_eq!([200, 300].map(verdict), [Verdict::Redirect, Verdict::Allow(0)]);
+}
+
+#[test]
+fn a_chosen_rate_limit_stays_beside_a_redirect_unless_it_would_let_the_diverted_flood_through() {
+    let limit = Some(Action::RateLimit { bps: 8000 });
+    let cases = [
+        (&[][..], Verdict::Allow(8000)),
+        (&[Class::Gre], Verdict::Allow(8000)),
+        (&[Class::Udp], Verdict::Redirect),
+    ];
+    for (limited, (flooded, due)) in itertools::iproduct!([net("10.1.0.0/24"), host(1)], cases) {
+        let (mut bench, manual) = (Bench::new(10), Some(Manual::default().into()));
+        bench.put(Filter { mitigation: Mitigation::Divert, manual, ..filter(host(1), flooded) });
+        let old = bench.filters.get(&limited).map_or(filter(limited, &[]), |it| Filter::clone(it));
+        bench.put(ordered(old, "udp", limit, 2));
+        let verdict = |protocol| bench.router().verdict(Packet { protocol, ..Packet::to("10.1.0.1") });
+        assert_eq!(
+            [Protocol::Udp, Protocol::Gre].map(verdict),
+            [due, Verdict::Redirect],
+            "{limited}, {flooded:?}"
+        );
+    }
+}
+
+#[test]
 fn nested_filters_with_any_fingerprints_and_orders_do_what_the_strictest_match_says() {
     for seed in 0..600 {
         let (mut bench, dice) = (Bench::new(100_000), &mut Dice(seed));
