@@ -43,17 +43,43 @@ The opposite fault was staged behind a faultless agent with no counters, with th
 The third row's new misses are bursts of 1.5 times among gaps of 300 ms, which are not owed a block. In the last row, the flood is what a drain would send, and in a disturbance nothing is blocked until the two differ.
 Pulsing traffic also makes such an agent's windows partial for up to a minute.
 
+## A host that is faster by itself
+
+An independent, model-run test on real processes showed that the cost was not only to short floods, and that counters do not avoid it if they fall inside a pulse. After 30 s of pulses of 100 ms in 500, a lasting flood at twice its limit was blocked after 13.3 s, where 0.6.0 takes 0.6 s.
+It equals a drain until the debt is repaid, which takes 8.4 s, and the rest came from the rule's margins. Nor was it only floods at the pulses' speed: five times a limit waited for 3.9 s.
+
+No rule serves both sides while the bytes are the same. But a queue speeds up all of its destinations, and a flood only its own. So a group that is alone in outrunning its usual pace is now doubted for only 2 s after the last pause.
+The two sides then still meet only where an agent has a single host, and there the faultless agent's flood comes first.
+
+The innocent runs are seeds 20,000 to 20,299, at 0.75 times a limit. Those with one host fail by a block or by a wrong window, and the others by a block.
+
+| rule | seconds to block 1.5, 2 and 5 times a limit | one host | one host that rises by a fifth | a host with 80% or 95% of the traffic |
+| --- | --- | --- | --- | --- |
+| no arrears, as in 0.6.0 | 0.7, 0.4, 0.2 | 454 of 1,000 other seeds | | |
+| the first rule | 22.3, 13.2, 3.9 | 1 | 40 | 0 |
+| no margin on a group's share | 17.3, 10.2, 3.0 | 1 | 102 | |
+| the debt lasts no longer than the pauses did | 22.4, 13.3, 3.9 | 1 | | |
+| every debt ends 2 s after the last pause | 2.8, 2.3, 2.2 | 26 | 64 | |
+| a lone group is doubted for 1 s | | 47 | 89 | 0 |
+| **a lone group is doubted for 2 s** | **2.6, 2.2, 2.0** | **29** | **66** | **0** |
+
+Ending every debt after 2 s would take the protection from agents with many hosts too, and leave their windows complete and wrong.
+
+## Hosts that begin in the pauses (not kept)
+
+A queue's tail need not have the shares of its head. So a further rule doubted every sample beyond the usual pace while the groups that were still owed some ran at over 1.3 times that pace.
+Of 300 hosts that began or grew in the pauses, it left 17 blocked in place of 102. But behind a faultless agent, 100 of 480 floods in or just after other hosts' pulses were missed in place of 59, and a lasting one took 7.1 s in place of 3.4 s.
+That trades a rare fault's harm for the same harm with no fault, so it was not kept.
+
 ## What remains
 
-An independent, model-run test on real processes refuted three claims, each in every run.
-
-- A queue's tail need not have the shares of its head. A host that begins or grows during the pauses is blocked at half of its limit, as it was before the rule.
-- A queue need not keep its speed. A drain at half of the speed between the pauses ends the debt, and steady hosts are blocked, as before. `exports/arrears_block_other_hosts` shows both.
-- The cost is not only to short floods, and counters do not avoid it if they fall inside a pulse. After 30 s of pulses of 100 ms in 500, a lasting flood at twice its limit is blocked after 13.3 s, where it took 0.5 s before the rule. It equals a drain only until the debt is repaid, which takes 8.4 s, and the rest comes from the rule's margins. `routers/pulses_hide_a_lasting_flood` shows it.
-
-The rule stays despite that new delay. Without it, 454 of 1,000 innocent runs had a false block or a wrong complete window, while the delay needs an agent whose whole traffic pulses, and a flood at about the pulses' speed. Narrower margins were not tried. They could not bring the delay under 8.4 s.
-
-In the same script, a flood at 1.5 times takes 59 s, and windows say that the agent is stalled 50 s after the last pulse. That took over 45 s in 0.6.0 too, and has not been traced.
+- A host that begins or grows during the pauses is blocked at half of its limit, as in 0.6.0.
+- A drain at half of the speed between the pauses ends the debt, and steady hosts are blocked, as in 0.6.0. `exports/arrears_block_other_hosts` shows both.
+- The first samples of each turn are the ones believed. If hosts take strict turns, those can all be one host's, which blocks it in 9 of 300 runs where it has a fifth or half of the traffic.
+- An agent's only host is blocked in 28 of 300 runs, when its backlog takes over 2 s to leave.
+- If other hosts stay as fast as in their pulses, a flood still equals a drain. Twice a limit then takes 9.8 s.
+- After pulses at no more than twice the usual pace, 1.5 times a limit takes 50 s, with or without arrears. Each gap of 400 ms is a stop, and such an agent never counts as steady between them. So the 30 s are one stall, whose slack is 22 s when the flood begins and falls by a quarter of the time that passes. `routers/pulses_hide_a_lasting_flood` shows it.
+- Longer gaps are stops too. After 30 s of pulses with gaps of 1.6 s, twice a limit takes 21 s, and 18 s with no arrears.
 
 After a minute the pauses are taken for the agent's rhythm, and the debt is forgotten. A longer memory would let pulses keep windows partial, and delay their host's floods, for as much longer.
 

@@ -61,4 +61,23 @@ The three readings do not cover all innocent traffic. An independent, model-run 
 - Pairs from senders in turn are blocked at 0.85 times a limit. Caution had prevented that.
 - Trains of 11 make flows of 22 packets, which are not thin. They are blocked at 0.75 and 0.85 times, as they were with caution. So it is false that only flows of up to 20 packets heap up enough.
 
-The readings stay, since caution blocked single paced packets at the same rate, and also missed floods. A fourth reading, with half of the packets at each end, has not been tried.
+The readings stay, since caution blocked single paced packets at the same rate, and also missed floods. This is no step back from 0.6.0, which blocks all eight hosts of that script.
+
+### A fourth reading (not kept)
+
+A reading with half of a thin flow's packets at each end was tried. The innocent hosts were at 0.75 and 0.85 times a limit, with two or three trains in cuts of 5 or 20 s, in turn and at random.
+
+| blocked | three readings | four |
+| --- | --- | --- |
+| innocent hosts with trains of 2 or 5, of 32 | 19 | 4 |
+| innocent hosts with trains of 11, of 16 | 16 | 16 |
+| a second at 1.5 times, of which 0.5 to 0.85 are even thin flows, of 9 | 9 | 0 |
+| floods in thin flows that rise to 1.2 to 1.9 times and fall, of 12 | 7 | 0 |
+
+The third row's bursts are owed a block, and the reading takes their background away.
+
+### Trains equal a flood
+
+Let senders join at an even rate for ten seconds, each with a flow of ten seconds and ten packets, and 17,000 packets in all. If each paces its packets, the host gets 1,530 a second for two seconds, and a limit of 1,000 is owed a block.
+If each sends five packets as it begins and five as it ends, the host gets an even 850 a second. The records are the same, and so they are for any larger flows.
+The interface defines traffic with long flows spread, so the block stays. `a_flood_that_rises_and_falls_is_blocked` holds that side. The argument has not had an independent reader.

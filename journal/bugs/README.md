@@ -32,6 +32,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Flows that ended over a day ago blocked a quarter of a limit](flows-over-a-day-old.md)
 - [A window gave a precision of 0 while its traffic was a second off](precision-left-out-the-clock.md)
 - [Thin flows got 0.85 times a limit blocked](thin-flows-heap-up.md)
+- [Flows whose packets come in trains get 0.85 times a limit blocked](trains-heap-up.md)
 - [Weak floods in thin flows were late or missed](caution-hid-floods-in-thin-flows.md)
 - [A step back behind uneven scans got 0.75 times a limit blocked](uneven-scans-hide-a-step.md)
 - [A faultless cache with wandering scans hid nine bursts in a row](wandering-scans-hid-bursts.md)
@@ -67,6 +68,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Behind pmacct, one small flood in twenty was missed](uneven-sflow-turns-hid-small-floods.md)
 - [A steady sFlow timer's windows were partial when its traffic varied](varying-sflow-was-partial.md)
 - [An agent's many short pauses got half of a limit blocked](short-pauses-add-up.md)
+- [A lasting flood after an agent's pulses was blocked late](pulses-hid-a-lasting-flood.md)
 - [Pulsing traffic hid an sFlow agent's next floods](pulses-hid-floods.md)
 - [A frozen uptime beside a draining path got 0.75 times a limit blocked](frozen-uptime-as-a-path-drains.md)
 

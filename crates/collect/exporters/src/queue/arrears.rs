@@ -5,6 +5,7 @@
 //!
 //! - It is sent as fast as the agent can. So it is empty once the agent runs far slower than that, or has only counters.
 //! - It holds no more than is owed, and for the destinations that the agent has been sending.
+//! - It speeds them all up. One that is faster by itself may as well be flooded, so its doubt ends in time for a block.
 //!
 //! Samples beyond the usual pace that fit all of this are counted, and are no evidence. Windows are partial meanwhile.
 
@@ -21,6 +22,8 @@ const EVEN: Ms = 2 * SECOND;
 const LONGEST: Ms = 60 * SECOND;
 /// Its speed is judged over this much time.
 const JUDGED: Ms = 200;
+/// For how long a group is doubted that is alone in outrunning its usual pace. That leaves a second to prove a flood.
+const ALONE: Ms = 2 * SECOND;
 /// Destinations are told apart in so many groups.
 const GROUPS: usize = 32;
 
@@ -45,7 +48,8 @@ struct Debt {
     most: f32,
     /// The samples that its usual pace gives in the last pause.
     paused: f32,
-    /// Each group's samples that have been believed since.
+    /// Each group's samples since, and those of them that have been believed.
+    sent: [f32; GROUPS],
     believed: [f32; GROUPS],
     /// The most that it has sent between two pauses without gaining.
     fullest: f32,
@@ -96,6 +100,7 @@ impl Debt {
             short: 0.0,
             most: 0.0,
             paused: 0.0,
+            sent: zeros,
             believed: zeros,
             fullest: 0.0,
             runs: none,
@@ -143,10 +148,11 @@ impl Debt {
         }
         self.fullest = self.fullest.max(self.run.samples.min(self.paused + self.run.at(self.pace)));
         self.seen.iter_mut().zip(self.believed).for_each(|(seen, more)| *seen += more);
-        (self.run, self.latest, self.believed) = Default::default();
+        (self.run, self.latest, self.sent, self.believed) = Default::default();
     }
 
     fn is_backlog(&mut self, group: usize) -> bool {
+        self.sent[group] += 1.0;
         // A run that outlasts the others has no room for its pause too, or its first second would be too full.
         let due = self.run.at(self.pace);
         if self.believed.iter().sum::<f32>() < self.fullest.clamp(due, due + self.paused) {
@@ -156,7 +162,16 @@ impl Debt {
         let is_owed =
             self.repaid[group] * self.seen.iter().sum::<f32>() < USUAL.1 * self.most * self.seen[group];
         self.repaid[group] += f32::from(is_owed);
-        is_owed
+        is_owed && (self.run.time <= ALONE || self.are_others_faster(group))
+    }
+
+    /// Whether the other groups have outrun their usual pace since the last pause.
+    fn are_others_faster(&self, group: usize) -> bool {
+        let but_group = |samples: &[f32; GROUPS]| samples.iter().sum::<f32>() - samples[group];
+        let pace = self.pace * but_group(&self.seen) / self.seen.iter().sum::<f32>();
+        let mut others = Tally::default();
+        others.add(but_group(&self.sent), self.run.time);
+        others.fewest() > USUAL.0 * others.at(pace)
     }
 }
 

@@ -20,6 +20,8 @@ struct Cache {
     is_paced: bool,
     /// When in each period it cuts all flows. Otherwise each has a moment of its own.
     phase: Option<i64>,
+    /// So many packets in a row are of one flow.
+    train: i64,
 }
 
 impl Cache {
@@ -29,15 +31,23 @@ impl Cache {
             packets,
             is_paced,
             phase,
+            train: 1,
         })
     }
 
     fn send(self, shard: &mut Shard, rate: i64, during: Range<i64>) {
         let mut records = BTreeMap::new();
         let flows = rate * self.every / 1000 / self.packets;
+        let mut flow = 0;
         for nth in 0..(during.end - during.start) * rate / 1000 {
             let at = during.start + nth * 1000 / rate;
-            let flow = if self.is_paced { nth % flows } else { shard.random.random_range(0..flows) };
+            if nth % self.train == 0 {
+                flow = if self.is_paced {
+                    nth / self.train % flows
+                } else {
+                    shard.random.random_range(0..flows)
+                };
+            }
             let cut = at + self.every - (at - self.phase.unwrap_or(flow * 7919)).rem_euclid(self.every);
             let new = Sample { packets: 0, bytes: 0, ..sample(victim()[0], Udp, START.plus_ms(at)) };
             let record = records.entry((cut, flow)).or_insert(new);
@@ -118,4 +128,46 @@ fn thin_flows_get_their_subnet_blocked_only_if_its_hosts_are_under_their_limits(
         }
     }
     assert!(wrong.is_empty(), "{wrong:?}");
+}
+
+/// Whether 0.85 times a limit is blocked, when senders take turns and each has two trains of so many packets in a cut.
+fn are_trains_blocked(train: i64) -> bool {
+    let mut shard = behind_one_router(1000);
+    let cache = Cache { every: 5000, packets: 2 * train, is_paced: true, phase: Some(0), train };
+    cache.send(&mut shard, 850, 0..15_000);
+    !shard.play().is_empty()
+}
+
+#[test]
+#[should_panic(expected = "left: [false, true, true]")]
+fn known_issue_even_traffic_whose_flows_come_in_trains_is_not_blocked() {
+    assert_eq!([1, 2, 11].map(are_trains_blocked), [false; 3]);
+}
+
+/// Senders join at an even rate for ten seconds, and each sends evenly for ten. That is 1.5 times the limit for over a second.
+/// Had each sent half of its packets as it began and half as it ended, the same records would be an even 0.85 times.
+#[test]
+fn a_flood_that_rises_and_falls_is_blocked_though_trains_give_the_same_records() {
+    for packets in [10, 20, 22, 100] {
+        let (mut shard, senders) = (behind_one_router(1000), 17_000 / packets);
+        for start in (0..senders).map(|nth| START.plus_ms(nth * 10_000 / senders)) {
+            let (first, end, packets) =
+                (sample(victim()[0], Udp, start), start.plus_ms(10_000), packets as u64);
+            shard
+                .samples
+                .push((START.plus_ms(20_000), Sample { end, packets, bytes: 500 * packets, ..first }));
+        }
+        assert_eq!(shard.play_until(20_500).len(), 1, "flows of {packets}");
+    }
+}
+
+#[test]
+fn a_burst_is_blocked_that_needs_the_thin_flows_beside_it_to_cross_the_limit() {
+    for (packets, usual) in iproduct!([4, 8, 20], [500, 700, 850]) {
+        let mut shard = behind_one_router(1000);
+        let cache = Cache { every: 10_000, packets, is_paced: true, phase: Some(0), train: 1 };
+        cache.send(&mut shard, usual, 0..20_000);
+        Cache { every: 1000, packets: 1, ..cache }.send(&mut shard, 1500 - usual, 15_000..16_000);
+        assert_eq!(shard.play_until(20_500).len(), 1, "{usual} in flows of {packets}");
+    }
 }
