@@ -1,9 +1,13 @@
-# A total picks a subnet for a flood that has moved
+# A total picked a subnet for a flood that had moved
 
-**Found by** an independent, model-run test of the fixes. It is open, and no fix has been tried.
+**Found by** an independent, model-run test of the fixes.
 
 **How it showed.** A flood left a host that had usual traffic, and went to one in another row. The second host's /24 was blocked for 8 of 8 customers. After a pause, the first host was blocked too, 25 s after its flood.
 
-**Cause,** by reading only. `goes_on` counts all of a pick's traffic, in every class. The second host's older traffic is probably folded into its subnet before it is picked.
+**Cause.** The second flood left the total only just over its limit, and took seconds to prove. By then the host's older traffic had been folded into its subnet's past, since only a host's own limit earned it a past of its own. And a waiting pick was renewed by half of its last traffic, in every class.
 
-**Test.** `matches/waiting_pick_outlives_its_flood`, also with `--no-pause`.
+**Fix.** A host or subnet also keeps its own past if it has a sixteenth of its log and about a hundredth of its customer's total. A pick is renewed only by half of its peak in the classes that it would block. Half of its last traffic in those was tried first, and failed in one of two runs, since the flood's last second lowered that measure.
+
+**Cost.** A log in a row with a total is summed twice as it is folded, and can have sixteen more pasts at each level. A host whose usual traffic in the picked classes is larger than its flood still keeps its waiting pick while the total is flooded.
+
+**Tests.** `a_flood_that_moves_to_another_row_and_is_slow_to_prove_gets_only_its_host_blocked`, `a_waiting_pick_is_not_kept_by_its_hosts_usual_traffic`, and `matches/waiting_pick_outlives_its_flood`, also with `--no-pause`.

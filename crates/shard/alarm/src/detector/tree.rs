@@ -28,6 +28,8 @@ use crate::scale::Scale;
 const CELL_BITS: u8 = 13;
 /// A host or a subnet whose recent pieces hold this much of a second at its limit has a past of its own.
 const HEAVY: f32 = 0.4;
+/// So has one with this much of a second at its customer's total, and this part of its log, since the total may pick it.
+const PICKABLE: (f32, f32) = (0.05, 1.0 / 16.0);
 
 #[derive(Clone)]
 pub(super) struct Node {
@@ -369,7 +371,7 @@ impl Tree {
     }
 
     /// Folds a log. Ruled, `picked`, never-block and dissolved ranges keep a past of their own, and so do the hosts and subnets that
-    /// are heavy enough to be flooded, which may be another shard's to judge.
+    /// are heavy enough to be flooded or picked, which may be another shard's to judge.
     pub(super) fn fold(
         &self,
         (prefix, log): (IpNet, &mut Log),
@@ -388,18 +390,25 @@ impl Tree {
             let like = row.target(level, prefix.addr());
             if like.prefix_len() > prefix.prefix_len() {
                 let limits = Test::BuiltIn.limits(row, like);
-                let (scale, mut sums) =
-                    (Scale::new(limits[0].limit, &limits[1..]), HashMap::<_, f32>::default());
-                for Piece { share, host, .. } in log.recent() {
-                    *sums.entry(row.target(level, *host)).or_default() +=
-                        scale.load(share.tag.class(), share.sums);
+                let sums_by = |scale: Scale| {
+                    let mut sums = HashMap::<_, f32>::default();
+                    for Piece { share, host, .. } in log.recent() {
+                        *sums.entry(row.target(level, *host)).or_default() +=
+                            scale.load(share.tag.class(), share.sums);
+                    }
+                    sums
+                };
+                loads.push((row, level, sums_by(Scale::new(limits[0].limit, &limits[1..])), HEAVY));
+                if let Some(sums) = row.limits.total().map(|total| sums_by(Scale::new(total, &[]))) {
+                    let least = PICKABLE.0.max(PICKABLE.1 * sums.values().sum::<f32>());
+                    loads.push((row, level, sums, least));
                 }
-                loads.push((row, level, sums));
             }
         }
         let part_of = |piece: &Piece| {
-            let heavy = loads.iter().map(|(row, level, sums)| (row.target(*level, piece.host), sums));
-            let heavy = heavy.filter(|(target, sums)| sums[target] >= HEAVY).map(|(target, _)| target);
+            let heavy =
+                loads.iter().map(|(row, level, sums, least)| (row.target(*level, piece.host), sums, least));
+            let heavy = heavy.filter(|(target, sums, least)| sums[target] >= **least).map(|it| it.0);
             let to = piece.to(prefix);
             let parts =
                 heavy.chain(ranges.around(to).map(|(range, _)| range)).filter(|part| part.contains(&to));

@@ -49,8 +49,19 @@ fn a_carpet_under_every_rows_limit_gets_the_fewest_rules_in_time_behind_any_rout
 
 #[test]
 fn replicas_that_rank_nearly_equal_hosts_differently_block_only_as_many_as_are_needed() {
+    assert_three_of_four_are_picked(100);
+}
+
+/// No controller stands between these replicas, so nothing lets one's picks stand in for the other's.
+#[test]
+#[should_panic(expected = "[4, 4]")]
+fn known_issue_a_slow_commit_gives_a_total_no_more_rules_than_it_needs() {
+    assert_three_of_four_are_picked(700);
+}
+
+fn assert_three_of_four_are_picked(commit_ms: i64) {
     for onset in (2000..2200).step_by(40) {
-        let mut network = Network { siblings_ms: Some(100), ..customer(300) };
+        let mut network = Network { siblings_ms: Some(commit_ms), ..customer(300) };
         for (nth, kpps) in (0..).zip([180.0, 210.0, 210.0, 195.0]) {
             network.send(PROMPT, &hosts_of(nth)[..1], Class::Udp, kpps, onset..6000);
         }
@@ -237,12 +248,43 @@ fn table() {
     }
 }
 
-/// A busy row, beside which hosts are flooded in turn at so many thousand packets a second. Nothing is blocked for 33 s.
-fn blocked_after_a_pause(floods: [(u32, f64); 4]) -> Vec<IpNet> {
-    let mut network = Network { blocks_from: 33_000, ..customer(300) };
+/// A total of 300, in rows whose own limits are far higher.
+fn only_a_total(blocks_from: i64) -> Network {
+    let mut network = Network { blocks_from, ..customer(300) };
     for Row { limits, .. } in network.other_rows.iter_mut().chain([&mut network.row]) {
         [limits.host, limits.subnet, limits.prefix] = [Limit { pps: 10_000_000, ..Limit::NONE }; 3];
     }
+    network
+}
+
+/// A busy host is flooded. The flood then fades in steps of so many milliseconds, and moves to a host in another row, where it
+/// lifts the total just over its limit.
+fn blocked_for_a_moved_flood(blocks_from: i64, step_ms: i64) -> Vec<IpNet> {
+    let mut network = only_a_total(blocks_from);
+    network.send(PROMPT, &hosts_of(0)[..1], Class::Tcp, 150.0, -3000..36_000);
+    network.send(PROMPT, &hosts_of(0)[..1], Class::Udp, 50.0, -3000..36_000);
+    for (steps, kpps) in (0..).zip([80.0, 50.0, 30.0]) {
+        network.send(PROMPT, &hosts_of(0)[..1], Class::Udp, kpps, 4000..10_000 + steps * step_ms);
+    }
+    network.send(PROMPT, &hosts_of(1)[..1], Class::Udp, 160.0, 10_000..36_000);
+    network.play(36_000).targets()
+}
+
+#[test]
+fn a_flood_that_moves_to_another_row_and_is_slow_to_prove_gets_only_its_host_blocked() {
+    assert_eq!(blocked_for_a_moved_flood(0, 0), [net("10.0.0.1/32"), net("10.0.1.1/32")]);
+}
+
+#[test]
+fn a_waiting_pick_is_not_kept_by_its_hosts_usual_traffic() {
+    for step_ms in [0, 3000] {
+        assert_eq!(blocked_for_a_moved_flood(33_000, step_ms), [net("10.0.1.1/32")], "{step_ms}");
+    }
+}
+
+/// A busy row, beside which hosts are flooded in turn at so many thousand packets a second. Nothing is blocked for 33 s.
+fn blocked_after_a_pause(floods: [(u32, f64); 4]) -> Vec<IpNet> {
+    let mut network = only_a_total(33_000);
     network.send(PROMPT, &hosts_of(0), Class::Udp, 200.0, -3000..36_000);
     for (from, (nth, kpps)) in (2000..).step_by(8500).zip(floods) {
         network.send(

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use floodwall_model::{ByClass, ClassLimit, ClassSet, Crossing, Fingerprint, Level, Limit, Time};
+use floodwall_model::{
+    ByClass, Class, ClassLimit, ClassSet, Crossing, Fingerprint, Level, Limit, Time, Volume,
+};
 use ipnet::IpNet;
 use itertools::Itertools;
 
@@ -73,6 +75,7 @@ impl Detector {
         customer.turn.take_if(|(_, is_answered)| *is_answered && picks.is_none());
         if let Some((choice, picks)) = picks.filter(|_| self.takes_turn(customer)) {
             customer.choice = Some((choice, customer.choice.as_ref().map_or(now, |(_, at)| *at)));
+            picks.iter().for_each(|pick| _ = customer.peaks.remove(&pick.target));
             customer.picks.extend(picks.iter().map(|pick| (pick.target, pick.clone())));
             (customer.repeat, customer.track.waits_since) = ((now.plus_ms(REPEAT.0), 0), Default::default());
             found.extend(picks);
@@ -216,7 +219,7 @@ impl Detector {
             )
         };
         let mut crossings = targets.into_iter().map(crossing).collect();
-        self.measure(&mut crossings, traffic, proof);
+        self.measure((&mut crossings, &mut BTreeMap::new()), traffic, proof);
         crossings.into_values().collect()
     }
 
@@ -235,10 +238,10 @@ impl Detector {
     }
 
     /// Has the crossings that are new rest on a proof, and so those whose targets still have a part in its flood. They have if they
-    /// keep half of their traffic, or if the other picks would leave the total over its limit.
+    /// keep half of their peak in the picked classes, or if the other picks would leave the total over its limit.
     fn measure(
         &self,
-        crossings: &mut BTreeMap<IpNet, Crossing>,
+        (crossings, peaks): (&mut BTreeMap<IpNet, Crossing>, &mut BTreeMap<IpNet, f64>),
         traffic: &Traffic<'_>,
         Proof { second, limit, .. }: &Proof,
     ) {
@@ -255,17 +258,23 @@ impl Detector {
             traffic.pieces.iter().filter(|it| it.share.first() < second.end).map(|it| it.arrived() + 1);
         let arrived_at = self.time(arrivals.max().unwrap_or(second.end)).min(self.now);
         let span_end = self.time(second.end).min(self.now.max(self.time(second.start)));
-        let load = |own: &ByClass| limit.limit.load(own.iter().map(|(_, volume)| volume).sum());
-        let left = limit.limit.load(sum(traffic, second).volume()) - sums.values().map(load).sum::<f64>();
+        let load = |classes: ClassSet, own: &[(Class, Volume)]| {
+            limit.limit.load(own.iter().filter(|(class, _)| classes.contains(*class)).map(|it| it.1).sum())
+        };
+        let mut sums = BTreeMap::from_iter(sums.into_iter().map(|(to, own)| (to, own.iter().collect_vec())));
+        let picked = sums.iter().map(|(target, own)| load(crossings[target].classes, own));
+        let left = limit.limit.load(sum(traffic, second).volume()) - picked.sum::<f64>();
+        peaks.retain(|target, _| crossings.contains_key(target));
         for (target, crossing) in crossings {
-            let goes_on = |own: &ByClass| {
-                2.0 * load(own) >= limit.limit.load(crossing.volume())
-                    || (left < 1.0 && left + load(own) >= 1.0)
+            let peak = peaks.entry(*target).or_default();
+            *peak = peak.max(load(crossing.classes, &crossing.traffic));
+            let goes_on = |own: &Vec<_>| {
+                let is = load(crossing.classes, own);
+                2.0 * is >= *peak || (left < 1.0 && left + is >= 1.0)
             };
             let is_new = crossing.traffic.is_empty() && crossing.arrived_at == self.now;
-            if let Some(own) = sums.remove(target).filter(goes_on).or(is_new.then(ByClass::default)) {
-                (crossing.traffic, crossing.limit, crossing.plan) =
-                    (own.iter().collect(), *limit, self.plan.version);
+            if let Some(own) = sums.remove(target).filter(goes_on).or(is_new.then(Vec::new)) {
+                (crossing.traffic, crossing.limit, crossing.plan) = (own, *limit, self.plan.version);
                 (crossing.span_end, crossing.arrived_at) = (span_end, arrived_at);
             }
         }
@@ -279,7 +288,7 @@ impl Detector {
         let Look { traffic, verdict } = self.look_at_customer(customer, Part::WithPicks);
         let flood = verdict.proof.map(|proof| self.flood_of(customer, traffic, proof.flood.start));
         if let Some(rest) = flood.and_then(|flood| flood.arrived_rest()) {
-            self.measure(&mut customer.picks, &rest.traffic, &rest.proof);
+            self.measure((&mut customer.picks, &mut customer.peaks), &rest.traffic, &rest.proof);
         }
         for (_, stale) in customer.picks.extract_if(.., |_, it| self.now.ms_since(it.arrived_at) > FRESH_MS) {
             customer.floor = customer.floor.max(self.slice(stale.span_end));
