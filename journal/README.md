@@ -137,6 +137,7 @@ the sketch. The files follow the data's path.
 - [The final seeds of 0.6.0, and why some failed](final-seeds-0.6.0.md)
 - [A surge that fills a collector's queue](surges.md)
 - [Matches that leak](matches-that-leak.md)
+- [First filters in storms](first-filters-in-storms.md)
 - [When traffic counts as stopped](surely-stopped.md)
 - [What the fixes since 0.6.0 cost](cost-of-the-fixes.md)
 - [More failures](more-failures.md): further seeds and overloads widened the known issues.

@@ -142,7 +142,12 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A total's waiting picks piled up](waiting-picks-piled-up.md)
 - [A replica that was held up gave host floods their subnet](held-replica-blocked-a-subnet.md)
 - [Mean lengths hide a carpet behind its hosts' matches](mean-lengths-hide-a-carpet.md)
-- [A total picks a subnet for a flood that has moved](total-picks-a-subnet-for-a-moved-flood.md)
+- [A total picked a subnet for a flood that had moved](total-picks-a-subnet-for-a-moved-flood.md)
+- [A second vector took a service that the usual traffic lacked](usual-traffic-was-never-renewed.md)
+- [A small service on a busy host was thinned away](small-service-was-thinned-away.md)
+- [A slow ramp keeps its whole protocol dropped](ramp-kept-its-whole-protocol.md)
+- [A storm left its victims' services dropped](storm-left-services-dropped.md)
+- [A coarse rule behind hidden drops was called inseparable](hidden-flood-called-inseparable.md)
 - [Usual traffic stepped a rule up to a blackhole](usual-traffic-stepped-a-rule-up.md)
 - [Holding detection to a plain reference](detection-against-a-reference.md)
 - [A cache's first 50 ms of host floods were taken for a carpet](first-scan-taken-for-a-carpet.md)
@@ -174,7 +179,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A probe before a flood was taken for the service](probe-taken-for-the-service.md)
 - [A rule's collateral said 0 while it hit the service](collateral-said-zero.md)
 - [Host floods that were stopped got their subnet blocked](stopped-floods-blocked-their-subnet.md)
-- [A service behind a router that was heard late was taken for a vector](late-heard-router-made-a-vector.md)
+- [What a held collector lost was taken for a quiet past](late-heard-router-made-a-vector.md)
 - [A collector that had reconnected was never waited for again](reconnected-collector-never-awaited.md)
 - [A flood on never-block addresses blocked only their neighbours](never-block-flood-blocked-its-neighbours.md)
 - [One flooded address blocked a whole /13](one-flood-blocked-a-cut-row.md)

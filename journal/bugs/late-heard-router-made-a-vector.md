@@ -1,13 +1,13 @@
-# A service behind a router that was heard late was taken for a vector
+# What a held collector lost was taken for a quiet past
 
 **Found by** the seeded simulator, in seed 2009100067.
 
 **How it showed.** When a blocked flood turned to ICMP, one replica also matched a part of the host's own TCP.
 
-**Cause.** The usual traffic was taken seven seconds after the only collector had restarted, and had 24 specimens, about a tenth of the usual number. It is inferred that a router had not been heard for most of that time, so the service later seemed to have risen.
+**Cause.** The restarted collector's time of reading jumped by 6.4 s, of which it had no specimen. That time counted as known, so the usual traffic looked several times too small. A first guess, that a router had been heard late, was wrong, and its rule is gone. One of the two soaks' services that lost over 20% had its flood 7 s after a collector's pause, and may have had this cause. That was not rerun.
 
-**Fix.** Shapes show no vector against a past of under eight seconds, if one of the target's routers was first heard in its last four.
+**Fix.** The usual traffic leaves out a gap in a collector's alarms from its last specimen on, and the second after it, which may bring a backlog.
 
-**Tests.** That seed. No staged test shows it.
+**Cost.** For ten seconds after a replica starts, the usual traffic of a host that has none is unknown.
 
-**Still open.** The seed failed again on 9f601b1c, with that fix, and passed after an unrelated change shifted it. So the cause above was a wrong guess. In a passing run, the replica takes seven seconds of the past as known, though it has no specimen from five of them, which the restarted collector lost. The usual traffic then looks several times too small, which is the likely cause.
+**Tests.** `what_a_held_collector_lost_is_not_taken_for_a_quiet_past_of_the_service`, in which 60 kpps were taken for 19.

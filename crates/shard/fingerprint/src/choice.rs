@@ -9,7 +9,7 @@ use crate::cells::MOST_CELLS;
 use crate::measure::Measure;
 use crate::search::{MOST_ENTRIES, Need, PRICES, Search, cost_of_leak};
 use crate::terms::entries;
-use crate::{SUPPORT, is_heavy, thin, worth};
+use crate::{SUPPORT, is_heavy, thin, thin_by_class, worth};
 
 const MOST: usize = Fingerprint::MOST_SELECTORS;
 /// With more matches than this, it is worth looking for fewer.
@@ -61,8 +61,7 @@ impl Answer {
         let packets = |is_in: &dyn Fn(&Portion) -> bool| {
             usual.iter().filter(|it| is_in(it)).map(|it| it.amounts[0]).sum::<f32>()
         };
-        let is_harmed = |it: &Portion| selectors.iter().any(|own| it.shape.headers().seem_hit_by(own));
-        let (all, hit) = (packets(&|_| true), packets(&|it| is_whole(it) || is_harmed(it)));
+        let (all, hit) = (packets(&|_| true), packets(&|it| is_whole(it) || seems_hit(it, &selectors)));
         Self {
             classes: scope.classes,
             collateral: (all > 0.0).then(|| (hit / all * f32::from(Fingerprint::WHOLE_SHARE)).round() as u16),
@@ -98,6 +97,11 @@ pub fn is_held(selector: Selector, by: &[Selector]) -> bool {
 /// Whether a selector is there for some traffic, though it may need a companion to stop all of it.
 pub(crate) fn is_for(portion: &Portion, selector: &Selector) -> bool {
     portion.shape.headers().seem_stopped_by(selector)
+}
+
+/// Whether some selectors hit some traffic if its packets are as they were reported.
+pub(crate) fn seems_hit(portion: &Portion, selectors: &[Selector]) -> bool {
+    selectors.iter().any(|own| portion.shape.headers().seem_hit_by(own))
 }
 
 pub(crate) fn is_hit(portion: &Portion, selectors: &[Selector]) -> bool {
@@ -354,7 +358,7 @@ fn unrepeated(flows: &[Portion]) -> f32 {
 /// Every TCP connection began with a SYN of a common length, even if none was sampled.
 fn with_openings(mut usual: Vec<Portion>) -> Vec<Portion> {
     let kinds = [0x02, 0x12].into_iter().cartesian_product(OPENING_LENGTHS).collect_vec();
-    thin(&mut usual, MOST_CELLS - kinds.len(), |it| it);
+    thin_by_class(&mut usual, MOST_CELLS - kinds.len(), |it| it);
     let tcp = usual.iter().copied().filter(|it| it.class.protocol() == Protocol::Tcp).collect_vec();
     let packets = tcp.iter().map(|it| it.amounts[0]).sum::<f32>() / tcp.len() as f32 / 3.0;
     usual.extend(tcp.iter().cycle().zip(kinds).map(|(like, (flags, length))| {

@@ -3,17 +3,19 @@
 //! Edges may hide what they drop from the export. So the samples that a match was chosen on are kept, and stand for its part of
 //! the flood whenever fewer of those are seen. But the flood may change unseen, so a match is given up only while its traffic is in the export.
 
-use floodwall_model::{ClassSet, Portion, Selector, Time, chance};
+use floodwall_model::{Class, ClassSet, Portion, Selector, Time, chance};
 use itertools::Itertools;
 
 use crate::cells::MOST_CELLS;
-use crate::choice::{Answer, Choice, Scope, is_for, is_hit};
+use crate::choice::{Answer, Choice, Scope, is_for, is_hit, seems_hit};
 use crate::ended::Course;
 use crate::leak::{self, Allowance};
 use crate::measure::Measure;
 use crate::search::{Need, UNKNOWN_USUAL, range_ends};
 use crate::steady::Ends;
-use crate::{PLAIN, Peaks, RISEN, SUPPORT, Timed, Timeline, late, means, surprise, thin, vectors, worth};
+use crate::{
+    PLAIN, Peaks, RISEN, SUPPORT, Timed, Timeline, late, means, surprise, thin, thin_by_class, vectors, worth,
+};
 
 /// For this long after a proof or an urgent leak, lesser leaks are mended too. Later ones may be the service changing.
 const OPEN_MS: i64 = 10_000;
@@ -48,10 +50,34 @@ const FAR_MORE: f64 = 0.1;
 const YOUNG_MS: i64 = 2500;
 /// A flood's first rate is compared with that of so many seconds before it.
 const JUST_BEFORE: f32 = 3.0;
+/// The usual traffic is renewed once a class of it has grown by this load, which is a little less than a vector needs.
+const GROWN: f32 = 0.07;
+
+/// A target's traffic before some moment, in amounts a second, and how it pulsed.
+pub type Past = (Vec<Portion>, Peaks);
+
+/// Traffic that is over a limit is a flood, however long it has lasted.
+fn is_calm(traffic: &[Portion], scope: Scope<'_>) -> bool {
+    Measure::all(scope.limits).all(|measure| measure.sum(traffic) < 1.0)
+}
+
+/// The packets of some traffic that `new` selectors hit, and `old` ones do not.
+fn newly_hit(traffic: &[Portion], old: &[Selector], new: &[Selector]) -> f32 {
+    traffic.iter().filter(|it| seems_hit(it, new) && !seems_hit(it, old)).map(|it| it.amounts[0]).sum()
+}
+
+fn digest(mut usual: Vec<Portion>) -> Vec<Portion> {
+    thin_by_class(&mut usual, MOST_CELLS, |it| it);
+    means::guess(&mut usual);
+    usual.shrink_to_fit();
+    usual
+}
 
 pub struct Follower {
-    /// From before the flood, and never renewed, so that the flood cannot become usual. In amounts a second.
+    /// From before the flood, in amounts a second. What the rule hits is never renewed, so that the flood cannot become usual.
     usual: Option<Vec<Portion>>,
+    /// The same as it was before any renewal, once there has been one.
+    first_usual: Option<Vec<Portion>>,
     peaks: Peaks,
     /// What the last choice was made on.
     seen: Vec<Portion>,
@@ -89,6 +115,7 @@ impl Follower {
     pub fn new(peaks: Peaks, now: Time) -> Self {
         Self {
             usual: None,
+            first_usual: None,
             peaks,
             seen: Vec::new(),
             has_onset: true,
@@ -126,12 +153,38 @@ impl Follower {
                 *usual = passing;
             }
         }
-        // Traffic that is over a limit is a flood, however long it has lasted.
-        self.usual = usual.filter(|usual| Measure::all(scope.limits).all(|measure| measure.sum(usual) < 1.0));
-        if let Some(usual) = &mut self.usual {
-            thin(usual, MOST_CELLS, |it| it);
-            means::guess(usual);
-            usual.shrink_to_fit();
+        self.usual = usual.filter(|it| is_calm(it, scope)).map(digest);
+    }
+
+    /// Takes the traffic before a later vector. What the rule was letting through then is usual too, since a service may have begun
+    /// during the attack. But for a while after a choice, what passes in its classes may be a part of the flood that it missed.
+    pub fn renew_usual(
+        &mut self,
+        (scope, selectors): (Scope<'_>, &[Selector]),
+        (mut past, peaks): Past,
+        now: Time,
+    ) {
+        let is_open = self.is_open(now);
+        let is_renewed = |it: &Portion| {
+            peaks[it.class as usize] < f32::MAX
+                && match is_open {
+                    true => !selectors.iter().any(|own| own.classes().contains(it.class)),
+                    false => !seems_hit(it, selectors),
+                }
+        };
+        past.retain(is_renewed);
+        self.peaks = peaks;
+        let has_grown = |old: &[Portion]| {
+            Measure::all(scope.limits).cartesian_product(Class::ALL).any(|(measure, class)| {
+                let [is, was] = [&past, old]
+                    .map(|all| measure.sum(all.iter().filter(|it| it.class == class && is_renewed(it))));
+                is >= was + GROWN
+            })
+        };
+        if let Some(old) = self.usual.take_if(|old| has_grown(old) && is_calm(&past, scope)) {
+            past.extend(old.iter().filter(|it| !is_renewed(it)));
+            self.usual = Some(digest(past));
+            self.first_usual.get_or_insert(old);
         }
     }
 
@@ -265,11 +318,12 @@ impl Follower {
     }
 
     /// Looks at the target's traffic of the last seconds, and gives the selectors that the rule should have if it has searched.
-    /// What the rule hits has gone `unsent` by the collectors for so many seconds.
+    /// What the rule hits has gone `unsent` by the collectors for so many seconds. `past` gives the traffic before so many seconds ago.
     pub fn review(
         &mut self,
         (scope, selectors): (Scope<'_>, &[Selector]),
         (mut recent, unsent): (Vec<Timed>, f32),
+        past: impl FnOnce(f32) -> Option<Past>,
         has_time: bool,
         now: Time,
     ) -> Option<Answer> {
@@ -326,6 +380,9 @@ impl Follower {
                 let heaviest =
                     passed.iter().filter(|it| it.is_new).max_by_key(|it| it.portion.amounts[0] as u64);
                 let lasted = heaviest.map_or(0.0, |it| it.ago[0] - it.ago[1]).max(ago[0] - ago[1]);
+                past(ago[1] + lasted)
+                    .into_iter()
+                    .for_each(|it| self.renew_usual((scope, selectors), it, now));
                 self.stop((scope, selectors), None, (lasted * 1000.0) as i64, has_time, now)
             }
             _ => {
@@ -343,10 +400,18 @@ impl Follower {
                         recent.iter().copied().filter(|it| leak.is_none() && is_freed(it)).collect_vec();
                     !leak::find(&freed, &self.allowances).is_some_and(|it| it.is_urgent)
                 });
+                // Traffic that began during the attack is never spared at the cost of what was there before.
+                let first = self.first_usual.as_deref().unwrap_or_default();
+                let found =
+                    found.filter(|new| newly_hit(first, selectors, new) <= newly_hit(first, new, selectors));
                 if leak.is_some() {
                     self.next_hint = (now.plus_ms(3 * self.next_hint.1), 3 * self.next_hint.1);
                 }
-                self.answer(found.unwrap_or_else(|| selectors.to_vec()), scope, true)
+                let answer = self.answer(found.unwrap_or_else(|| selectors.to_vec()), scope, true);
+                Answer {
+                    is_separable: answer.is_separable || (!is_in_sight && self.could_part(scope)),
+                    ..answer
+                }
             }
         };
         Some(answer)
@@ -382,6 +447,41 @@ impl Follower {
             self.take_in(scope, selectors, &traffic);
             self.stop((scope, selectors), None, lasted_ms, true, now)
         })
+    }
+
+    /// Whether a first choice on what has been seen would spare the service.
+    fn could_part(&mut self, scope: Scope<'_>) -> bool {
+        let selectors = self.search((scope, &[]), None, Need::Likely);
+        self.answer(selectors, scope, true).is_separable
+    }
+
+    /// Matches that hold `kept` and stop what has been seen.
+    fn search(
+        &mut self,
+        (scope, kept): (Scope<'_>, &[Selector]),
+        outside: Option<&[Portion]>,
+        need: Need,
+    ) -> Vec<Selector> {
+        let usual = self.usual.as_deref();
+        let mut against = |known| {
+            let mut choice = Choice::new(scope, &self.seen, known, outside.or(usual).unwrap_or_default());
+            let selectors = choice.stop(kept, need);
+            self.work += choice.work;
+            selectors
+        };
+        let (selectors, usual) = (against(usual), usual.unwrap_or_default());
+        // The flood may have been passing under the limit when the usual traffic was renewed, so the first counts for more.
+        let Some(first) = self.first_usual.as_deref() else { return selectors };
+        let harm = |by: &[Selector]| [first, usual].map(|all| newly_hit(all, kept, by));
+        let [to_first, to_renewed] = harm(&selectors);
+        if to_first + to_renewed == 0.0 {
+            return selectors;
+        }
+        let other = against(Some(first));
+        match harm(&other) {
+            [0.0, its] if to_first > 0.0 || its < 2.0 * to_renewed => other,
+            _ => selectors,
+        }
     }
 
     /// Only a search on enough samples can show that a flood imitates the service, and only if the two were ever seen apart.
@@ -480,16 +580,15 @@ impl Follower {
             // Another try would be as slow to fail.
             self.failures = DEADLINE.1;
         }
-        let (over_ms, usual) = (now.ms_since(self.over_since), self.usual.as_deref());
-        let mut choice = Choice::new(scope, &self.seen, usual, outside.or(usual).unwrap_or_default());
+        let over_ms = now.ms_since(self.over_since);
         let (is_overdue, coarse) = (over_ms >= DEADLINE.0 && self.failures >= DEADLINE.1, scope.coarse());
         let is_sure = over_ms >= SURE_MS || (goes_on && self.next_check.is_none_or(|at| at <= now));
         let selectors = match is_overdue || !has_time || self.seen.is_empty() {
             true => coarse.clone(),
-            false => choice.stop(kept, if is_sure { Need::Sure } else { Need::Likely }),
+            false => self.search((scope, kept), outside, if is_sure { Need::Sure } else { Need::Likely }),
         };
         let wait = REFINED_MS[usize::from(selectors == coarse)];
-        (self.opened_at, self.next_hint, self.work) = (now, (now, PATIENCE_MS), self.work + choice.work);
+        (self.opened_at, self.next_hint) = (now, (now, PATIENCE_MS));
         self.next_refinement = (!is_overdue).then_some((now.plus_ms(wait), wait));
         let check = self.next_check.filter(|_| goes_on).unwrap_or(now.plus_ms(CHECK_MS));
         self.next_check = (!is_sure && selectors != coarse).then_some(check);
@@ -538,7 +637,8 @@ impl Follower {
             let room = (1.0 - measure.sum(usual.iter().filter(|it| !scope.holds(it)))).max(0.1);
             let (load, mean) =
                 (measure.sum(left.iter().copied()), measure.sum(usual) / usual.len().max(1) as f32);
-            let at_most = load + mean.max(0.002) * (1.0 + (left.len() as f32).sqrt());
+            let at_most =
+                load + mean.max(load / left.len() as f32).max(0.002) * (1.0 + (left.len() as f32).sqrt());
             let hint = load + (0.06 * measure.sum(&self.seen)).min(0.6 * (room - load)).max(0.03);
             let (expected, hint, urgent) = match (is_open, self.usual.is_some()) {
                 (true, true) => (at_most, hint, (room - 0.1, URGENT)),

@@ -24,8 +24,8 @@ mod vectors;
 
 pub use choice::{Answer, Scope, is_held};
 use floodwall_model::{Blend, Portion};
-pub use follower::Follower;
-pub use thin::thin;
+pub use follower::{Follower, Past};
+pub use thin::{thin, thin_by_class};
 pub use vectors::{Peaks, Timeline};
 
 /// The samples that a match, or a single value in one, needs.

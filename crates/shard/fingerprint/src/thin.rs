@@ -1,6 +1,11 @@
 //! Makes a summary smaller, and keeps it a fair one.
 
-use floodwall_model::Portion;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use floodwall_model::{Class, Portion};
+
+/// A class with less than this part of the packets might keep no sample.
+const SLIVER: f32 = 0.04;
 
 /// Leaves at most `most` items. Heavy ones stay as they are, and the others are drawn at even steps of their weight, each
 /// then standing for its neighbours too. Summaries merge by being joined and thinned again.
@@ -18,7 +23,11 @@ pub fn thin<T>(items: &mut Vec<T>, most: usize, portion: impl Fn(&mut T) -> &mut
         [0, 1].map(|unit| portions.iter().map(|(it, _)| f64::from(it.amounts[unit])).sum::<f64>().max(1e-9));
     let weight = |it: &Portion| f64::from(it.amounts[0]) / totals[0] + f64::from(it.amounts[1]) / totals[1];
     let weights: Vec<f64> = portions.iter().map(|(it, _)| weight(it)).collect();
-    let (step, mut carried, mut scales) = (step(weights.clone(), most), 0.5, vec![0.0; items.len()]);
+    // From a fixed start, a rare kind would keep the same few ports of every second, and the others would seem unused.
+    let start =
+        BuildHasherDefault::<DefaultHasher>::new().hash_one(portions[portions.len() / 2].0.shape) as u8;
+    let mut carried = (f64::from(start) + 0.5) / 256.0;
+    let (step, mut scales) = (step(weights.clone(), most), vec![0.0; items.len()]);
     for ((_, place), weight) in portions.into_iter().zip(weights) {
         let chance = (weight / step).min(1.0);
         carried += chance;
@@ -34,6 +43,20 @@ pub fn thin<T>(items: &mut Vec<T>, most: usize, portion: impl Fn(&mut T) -> &mut
     });
     // Rounding can let in some that weigh next to nothing.
     items.truncate(most);
+}
+
+/// The same with a quarter of the room kept for the classes that have only a sliver of the packets. A limit may be on one of those.
+pub fn thin_by_class<T>(items: &mut Vec<T>, most: usize, portion: impl Fn(&mut T) -> &mut Portion) {
+    if items.len() <= most {
+        return;
+    }
+    let mut packets = [0.0; Class::ALL.len()];
+    items.iter_mut().map(&portion).for_each(|it| packets[it.class as usize] += it.amounts[0]);
+    let sliver = SLIVER * packets.iter().sum::<f32>();
+    let mut slivers = Vec::from_iter(items.extract_if(.., |it| packets[portion(it).class as usize] < sliver));
+    thin(&mut slivers, most / 4, &portion);
+    thin(items, most - slivers.len(), &portion);
+    items.append(&mut slivers);
 }
 
 /// The weight at which the chances of being drawn add up to `most`.

@@ -20,7 +20,8 @@ const CHEAP: f32 = 0.02;
 /// With fewer usual samples, only the detector's own comparison will do.
 const FEWEST_USUAL: usize = 10;
 
-/// By class, the multiple of its mean rate that the usual traffic reaches in pulses. It is one for steady traffic.
+/// By class, the multiple of its mean rate that the usual traffic reaches in pulses. It is one for steady traffic, and
+/// infinite if some of that traffic could not be seen.
 pub type Peaks = [f32; Class::ALL.len()];
 
 #[derive(Default)]
@@ -65,7 +66,7 @@ pub(crate) fn find(
     if usual.len() < FEWEST_USUAL {
         return vectors;
     }
-    for class in open.iter() {
+    for class in open.iter().filter(|it| peaks[*it as usize].is_finite()) {
         let own = |all: &[Portion]| all.iter().copied().filter(|it| it.class == class).collect_vec();
         let (now, before) = (own(now), own(usual));
         let Some((measure, _)) = Measure::highest(Measure::all(scope.limits), now.iter()) else { continue };

@@ -5,7 +5,7 @@
 //! pass through the same queue as everything else, so that queue holds little more than one credit's worth, on any machine.
 //!
 //! A target that finds no credit waits here and loses nothing, since the collectors keep its records. Rows take turns: every
-//! row's first target goes before any row's second. While credit is scarce, watches are *plain*, and bring no descriptions.
+//! row's first target goes before any row's second. In a *crowd*, watches are *plain*, and bring no descriptions.
 //! A host that has waited long enough for a proof starts with an [excerpt](super::excerpts), and in a storm most are made to.
 //! `journal/admission.md` and `journal/excerpts.md` have the measurements.
 
@@ -40,6 +40,8 @@ const LEAST_CREDIT: usize = 32;
 const FIRST_CREDIT: usize = CREDIT_SUMS / WATCH_SUMS + CREDIT;
 /// More new targets than this within this time are a storm, which lasts for twice as long after.
 const STORM: (usize, i64) = (3 * CREDIT / 2, 750);
+/// More warm targets than this are a crowd while credit is scarce. The first matches of so many take a third of a second to choose.
+const CROWD: usize = 4 * CREDIT;
 /// In a storm, a row's targets are watched as soon as they can be only until it has brought so many hosts.
 const PROMPT: u32 = 2;
 /// The others first wait this long, by when a flood at twice its limit has the samples for a proof. Excerpts end then.
@@ -188,6 +190,8 @@ impl Detector {
             self.admission.scarce_until = now.plus_ms(SCARCE_MS);
         }
         self.watchlist.is_scarce = now < self.admission.scarce_until;
+        self.watchlist.is_crowded =
+            self.watchlist.is_scarce && (self.watchlist.len() + self.waiting() > CROWD || self.is_in_haste());
         let Admission { hushed, queue, ripening, .. } = &mut self.admission;
         if hushed.0.is_empty() || now.ms_since(hushed.1) >= HUSH_MS {
             *hushed = (HashSet::default(), now);

@@ -1,14 +1,14 @@
 //! Gives each proof its fingerprint, and keeps a rule's fitted to its flood.
 //!
-//! No deadline waits for this. A proof that finds no specimens, or no time to spare, goes with its coarse classes as its
-//! fingerprint, and that is narrowed later.
+//! No deadline waits for this. A proof that finds no specimens, or no time in a crowd, goes with its coarse classes as its
+//! fingerprint, and that is narrowed later if the flood stays in the export.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::ops::Range;
 use std::sync::Arc;
 
-use floodwall_fingerprint::{Answer, Follower, Scope, Timeline, is_held};
+use floodwall_fingerprint::{Answer, Follower, Past, Scope, Timeline, is_held};
 use floodwall_model::chance::INNOCENT_LOAD;
 use floodwall_model::{
     Action, ClassLimit, ClassSet, Crossing, Filter, Fingerprint, Portion, Selector, Time, Volume,
@@ -19,6 +19,7 @@ use itertools::Itertools;
 
 use super::proof::seconds;
 use super::series::Slice;
+use super::summary::View;
 use super::track::{Case, Test};
 use super::tree::wider;
 use super::{Detector, WORK_PER_POLL};
@@ -43,7 +44,7 @@ const SHORTEST_SPAN: Slice = SECOND / 5;
 const PAUSE_MS: [i64; 2] = [50, 400];
 /// The first wait before a fingerprint is sent again. It doubles so many times.
 const REPEAT: (i64, u32) = (250, 3);
-/// A target's first specimens come this soon after it is watched, unless a collector is slow.
+/// A proof waits this long at most for its target's first specimens.
 const SPECIMENS_MS: i64 = 100;
 /// For this long after a proof, a collector's first description still adds to the usual traffic.
 const USUAL_OPEN_MS: i64 = 3000;
@@ -354,15 +355,20 @@ impl Detector {
         is_ruled_so || self.plan.customers.row_around(target).is_none_or(|row| row.by_protocol)
     }
 
-    /// Whether a wider target's sums have proved a flood before its own watch has been answered. A coarse rule would stay, if
-    /// the edges hid the flood from then on.
+    /// Whether a flood has been proved before its specimens have come. A coarse rule would stay, if the edges hid the flood from
+    /// then on.
     pub(super) fn awaits_specimens(&self, Case { target, test, track, .. }: Case<'_>) -> bool {
-        let (watch, asked_at) = track.asked;
+        let proved_at = track.waits_since[test as usize].unwrap_or(self.now);
         test == Test::Chosen
-            && (0..SPECIMENS_MS).contains(&self.now.ms_since(asked_at))
-            && !(self.is_behind || self.watchlist.is_plain(target) || self.stays_coarse(target))
+            && (0..SPECIMENS_MS).contains(&self.now.ms_since(proved_at))
+            && self.is_owed_a_search(target)
+            && !self.stays_coarse(target)
             && self.described.get(&target).is_none_or(|it| !it.summary.is_known())
-            && !self.collectors.have_answered(watch, self.now)
+    }
+
+    /// Whether a flood's first matches are searched for however busy this replica is. The edges may hide all later samples.
+    fn is_owed_a_search(&self, target: IpNet) -> bool {
+        !(self.watchlist.is_crowded || self.is_in_haste() || self.watchlist.is_plain(target))
     }
 
     /// Gives some crossings their fingerprints, and adds one for each rule that should have another.
@@ -453,11 +459,17 @@ impl Detector {
         let scope = Scope { classes, limits: &limits, foreign: &foreign, heard: self.part_heard(target) };
         let mut fitting =
             own.unwrap_or_else(|| Fitting::new(unchosen(), classes, (span.clone(), now)).into());
-        let (has_time, kept) = (self.reviews.has_time(), fitting.fingerprint.clone());
+        let (kept, debt) = (fitting.fingerprint.clone(), self.reviews.debt);
+        let is_owed = kept.generation == 0 && self.is_owed_a_search(target);
+        let has_time = is_owed || self.reviews.has_time();
         let answer = match (has_time && !self.watchlist.is_plain(target)) || fitting.follower.is_some() {
             true => self.follow_proof((target, &mut fitting), (scope, &kept.selectors), &span, has_time),
             false => Answer::coarse(scope),
         };
+        if is_owed {
+            // Admission bounds this work. If it were charged, a flood that changed meanwhile would lose its whole classes.
+            self.reviews.debt = debt;
+        }
         // Exact sums have proved a leak that the specimens do not show.
         let is_unmended = is_leak && fitting.repeat.is_none() && answer.selectors == kept.selectors;
         fitting.follower.iter_mut().filter(|_| is_unmended).for_each(Follower::stay_coarse);
@@ -491,11 +503,14 @@ impl Detector {
         let onset = fitting.first.0.start;
         let usual = wants_usual.then(|| view.as_ref().and_then(|it| self.usual_before(target, it, onset)));
         let work = PER_SPECIMEN * (100 + traffic.len() + usual.iter().flatten().map(Vec::len).sum::<usize>());
-        let peaks = || view.as_ref().map_or([1.0; _], |it| it.peaks(onset));
+        let peaks = || view.as_ref().map_or([1.0; _], |it| self.peaks_before(target, it, onset));
         let follower = fitting.follower.get_or_insert_with(|| Follower::new(peaks(), now));
         usual
             .into_iter()
             .for_each(|usual| follower.set_usual(usual, scope, fitting.fingerprint.collateral_share()));
+        if let Some(past) = view.as_ref().and_then(|it| self.later_past(target, it, [onset, span.start])) {
+            follower.renew_usual((scope, &fitting.fingerprint.selectors), past, now);
+        }
         let answer = follower.handle_proof(
             (Scope { heard: scope.heard * arrived, ..scope }, kept),
             (traffic, span.len() as i64 * SLICE_MS),
@@ -505,6 +520,13 @@ impl Detector {
         );
         self.reviews.debt.0 += (work + follower.take_work()) as f32;
         answer
+    }
+
+    /// The traffic before a vector, unless that began about as soon as the `first`.
+    fn later_past(&self, target: IpNet, view: &View<'_>, [first, onset]: [Slice; 2]) -> Option<Past> {
+        let past = (onset - first > LONGEST_SPAN).then(|| self.usual_before(target, view, onset))??;
+        (!self.awaits_description(target) && self.has_whole_present())
+            .then(|| (past, self.peaks_before(target, view, onset)))
     }
 
     /// The end of a span that the collectors have read with no hole, over which its rates are right.
@@ -577,7 +599,7 @@ impl Detector {
             let recent = view.iter().flat_map(|it| it.timed_without_rising(target, row)).collect_vec();
             if std::mem::take(&mut fitting.has_more_usual) {
                 follower.set_usual(
-                    view.and_then(|it| self.usual_before(target, &it, fitting.first.0.start)),
+                    view.as_ref().and_then(|it| self.usual_before(target, it, fitting.first.0.start)),
                     scope,
                     before.collateral_share(),
                 );
@@ -594,7 +616,11 @@ impl Detector {
                 .is_some_and(|(_, at)| now.ms_since(*at) >= UNSETTLED.as_millis() as i64);
             let unsent_ms = self.described.get(&target).map(|it| now.ms_since(it.described_at));
             let unsent = unsent_ms.filter(|ms| is_settled && *ms <= DESCRIBED.0).unwrap_or(0) as f32 / 1000.0;
-            let answer = narrower.or_else(|| follower.review(rule, (recent, unsent), has_time, now));
+            let past = |ago: f32| {
+                let onset = self.slice(now) - (ago * SECOND as f32) as Slice;
+                self.later_past(target, view.as_ref()?, [fitting.first.0.start, onset])
+            };
+            let answer = narrower.or_else(|| follower.review(rule, (recent, unsent), past, has_time, now));
             if follower.take_was_blind() && is_settled && fitting.blind_tries < DESCRIBED.1 {
                 (fitting.sighting, fitting.blind_tries) = (Sighting::Outdated, fitting.blind_tries + 1);
             }

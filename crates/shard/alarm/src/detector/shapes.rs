@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use floodwall_model::{Portion, Role, Selector, Time, Volume};
+use floodwall_fingerprint::Peaks;
+use floodwall_model::{Level, Portion, Role, Selector, Time, Volume};
 use floodwall_wire::alarm::Description;
 use floodwall_wire::dual::Source;
 use ipnet::IpNet;
@@ -34,15 +35,17 @@ pub(super) struct Described {
     asked: (u32, Time),
     pub(super) fitting: Option<Box<Fitting>>,
     /// Under an operator's matches, its traffic when it last had no flood. One that they stop is never proved, and so has no fitting.
-    calm: Option<Box<Calm>>,
+    /// What they hit is from the last description, since collectors send that only when they are asked.
+    calm: Option<Vec<Portion>>,
+    /// Its operators' matches, each with when it was last seen to stand.
+    ordered: Vec<(Selector, Slice)>,
 }
 
-struct Calm {
-    /// What the matches hit is from the last description, since collectors send that only when they are asked.
-    traffic: Vec<Portion>,
-    /// The operator's matches, and when they were last seen to stand.
-    matches: Vec<Selector>,
-    stood: Slice,
+impl Described {
+    /// The operators' matches that may have kept traffic out of the past before some slice.
+    fn ordered_before(&self, slice: Slice) -> Vec<Selector> {
+        self.ordered.iter().filter(|(_, stood)| slice - stood < KEPT).map(|(it, _)| *it).collect()
+    }
 }
 
 fn is_stopped(portion: &Portion, matches: &[Selector]) -> bool {
@@ -138,6 +141,11 @@ impl Detector {
         let (ordered, present) = (Vec::from_iter(ordered.map(|(target, _)| *target)), self.slice(self.now));
         let turn = (self.now.0 / super::AGE_MS) as usize % ordered.len().div_ceil(CALM_AT_ONCE).max(1);
         for target in ordered.into_iter().skip(turn * CALM_AT_ONCE).take(CALM_AT_ONCE) {
+            let standing = self.manual_matches(target);
+            self.described.entry(target).and_modify(|it| {
+                it.ordered.retain(|(old, stood)| present - stood < KEPT && !standing.contains(old));
+                it.ordered.extend(standing.iter().map(|it| (*it, present)));
+            });
             let Some(described) = self.described.get(&target).filter(|_| !self.awaits_description(target))
             else {
                 continue;
@@ -148,17 +156,16 @@ impl Detector {
             let is_calm = self.has_whole_present()
                 && !self.is_flood(target, view.arriving(PRESENT).map(|(_, rate)| rate));
             let new = is_calm.then(|| self.calm_past(target, &view, end)).flatten();
-            let matches = self.manual_matches(target);
+            let matches = described.ordered_before(present);
             self.described.entry(target).and_modify(|it| {
-                let traffic = match (new, it.calm.take()) {
+                it.calm = match (new, it.calm.take()) {
                     (Some(mut new), Some(old)) if !is_fresh => {
                         new.retain(|it| !is_stopped(it, &matches));
-                        new.extend(old.traffic.iter().filter(|it| is_stopped(it, &matches)));
+                        new.extend(old.iter().filter(|it| is_stopped(it, &matches)));
                         Some(new)
                     }
-                    (new, old) => new.or(old.map(|it| it.traffic)),
+                    (new, old) => new.or(old),
                 };
-                it.calm = traffic.map(|traffic| Calm { traffic, matches, stood: present }.into());
             });
         }
     }
@@ -179,14 +186,23 @@ impl Detector {
     pub(super) fn usual_before(&self, target: IpNet, view: &View<'_>, onset: Slice) -> Option<Vec<Portion>> {
         let mut past =
             view.before_flood(onset, &self.limits_of(target).unwrap_or_default(), &self.collectors)?;
-        let calm = self.described.get(&target).and_then(|it| it.calm.as_ref());
-        if let Some(calm) = calm.filter(|it| onset - it.stood < KEPT) {
-            let standing = self.manual_matches(target);
-            let was_hidden = |it: &Portion| is_stopped(it, &calm.matches) && !is_stopped(it, &standing);
+        if let Some(described @ Described { calm: Some(calm), .. }) = self.described.get(&target) {
+            let (lately, standing) = (described.ordered_before(onset), self.manual_matches(target));
+            let was_hidden = |it: &Portion| is_stopped(it, &lately) && !is_stopped(it, &standing);
             past.retain(|it| !was_hidden(it));
-            past.extend(calm.traffic.iter().copied().filter(was_hidden));
+            past.extend(calm.iter().copied().filter(was_hidden));
         }
         Some(past)
+    }
+
+    /// As [`View::peaks`]. Nothing is known of a class that an order has lately kept out of the specimens.
+    pub(super) fn peaks_before(&self, target: IpNet, view: &View<'_>, onset: Slice) -> Peaks {
+        let mut peaks = view.peaks(onset);
+        let lately = self.described.get(&target).into_iter().flat_map(|it| it.ordered_before(onset));
+        for class in lately.chain(self.manual_matches(target)).flat_map(|it| it.classes().iter()) {
+            peaks[class as usize] = f32::INFINITY;
+        }
+        peaks
     }
 
     /// Whether some amounts a second are over one of a target's limits.
@@ -210,10 +226,20 @@ impl Detector {
         let summary = &described.find_map(|it| self.described.get(&it).filter(is_whole))?.summary;
         let aside = self.tree.aside(target, Test::Chosen);
         let (is_aside, manual) = (aside.within(target), self.manual_matches(target));
+        // Its collector may have marked it before a narrower rule began.
+        let is_stopped_inside = |it: &Specimen| {
+            let inner = [Level::Host, Level::Subnet].map(|level| row.target(level, it.host));
+            let inner =
+                inner.iter().filter(|inner| it.tag.passes() && inner.prefix_len() > target.prefix_len());
+            inner
+                .filter_map(|inner| self.tree.fine.get(inner))
+                .any(|(ruling, _)| !ruling.spares(it.host) && ruling.stops(&it.portion.shape.headers()))
+        };
         Some(summary.view(self.slice(self.now), |it| {
             target.contains(&it.host)
                 && !is_aside(it.host.into(), it.tag)
                 && !is_stopped(&it.portion, &manual)
+                && !is_stopped_inside(it)
                 && !self.is_copy(it)
         }))
     }
@@ -233,7 +259,7 @@ impl Detector {
         if now.ms_since(described.described_at.max(described.asked.1)) >= STALE_MS {
             self.ask_for_description(target);
         }
-        let Described { summary, described_at, asked, fitting, calm } = &self.described[&target];
+        let Described { summary, described_at, asked, fitting, calm, .. } = &self.described[&target];
         if now.ms_since(*described_at) >= 2 * STALE_MS || !self.collectors.have_answered(asked.0, now) {
             return None;
         }
@@ -242,7 +268,7 @@ impl Detector {
         let usual = match fitting {
             Some(fitting) => fitting.usual().map(<[_]>::to_vec),
             None if calm.is_some() && self.is_flood(target, view.arriving(PRESENT).map(|it| it.1)) => {
-                calm.as_ref().map(|it| it.traffic.clone())
+                calm.clone()
             }
             None => self.calm_past(target, &view, present),
         };

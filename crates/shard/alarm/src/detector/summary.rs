@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::ops::Range;
 
-use floodwall_fingerprint::{Peaks, Timed, thin};
+use floodwall_fingerprint::{Peaks, Timed, thin_by_class};
 use floodwall_model::{Class, ClassLimit, Level, Portion, Row, Volume};
 use floodwall_wire::alarm::{Description, Tag};
 use floodwall_wire::dual::Source;
@@ -122,7 +122,7 @@ impl Summary {
         let mut kept = Vec::new();
         for alike in self.specimens.chunk_by(|one, other| kind(one) == kind(other)) {
             let (mut alike, (.., most)) = (alike.to_vec(), kind(&alike[0]));
-            thin(&mut alike, most, |it| &mut it.portion);
+            thin_by_class(&mut alike, most, |it| &mut it.portion);
             kept.append(&mut alike);
         }
         kept.shrink_to_fit();
@@ -272,12 +272,7 @@ impl View<'_> {
     pub(super) fn peaks(&self, onset: Slice) -> Peaks {
         let end = onset - PULSES.1;
         let known = self.known_from.iter().flatten().min().map_or(0, |from| end - from);
-        let has_new_router = || {
-            let firsts = self.specimens.iter().map(|it| (it.source, it.arrived)).into_grouping_map().min();
-            firsts.values().any(|first| *first > end - PULSES.0 * PULSES.1)
-        };
-        let has_just_started = known + self.present - end < STARTED.0;
-        if known < PULSES.0 * PULSES.1 || (has_just_started && has_new_router()) {
+        if known < PULSES.0 * PULSES.1 {
             // Collectors that have only just started may not have heard all their routers, so any rise may be usual.
             return [f32::MAX; _];
         }
@@ -324,6 +319,14 @@ impl View<'_> {
             .or_else(|| self.before(onset, collectors))
     }
 
+    /// The slices of arrival whose rates are not known for a gap in a collector's alarms. It may have lost all that came after its
+    /// last specimen of that time, and the next second may bring a backlog.
+    fn lost_in(&self, collector: CollectorId, [start, end]: [Slice; 2]) -> Range<Slice> {
+        let own = self.specimens.iter().filter(|it| it.collector == collector && it.arrived < end - NEW);
+        let start = own.map(|it| it.arrived + 1).fold(start, Slice::max);
+        if start < end - SECOND { start..end + SECOND } else { end..end }
+    }
+
     /// The traffic before a flood, in amounts a second, if enough of it is known. It goes by arrival, so that flow caches and
     /// late routers count in full. A collector whose past is not known is taken to have carried as much of it as of the flood.
     pub(super) fn before(&self, onset: Slice, collectors: &Collectors) -> Option<Vec<Portion>> {
@@ -342,14 +345,17 @@ impl View<'_> {
                 (*first, *count) = (it.arrived.min(*first), *count + f32::from(it.length == 0));
             }
         }
-        let each = self.known_from.iter().zip(firsts).zip(collectors.each());
-        let windows = each.map(|((from, (first, count)), stream)| {
+        let each = self.known_from.iter().zip(firsts).zip((0..).zip(collectors.each()));
+        let windows = each.map(|((from, (first, count)), (id, stream))| {
             let from = (*from)?.max(oldest);
             let evidence = (count - 1.0) * ((end - from) as f32 / (end - first).max(1) as f32).ln();
             let was_deaf = onset - from < STARTED.0 && first > from && evidence >= STARTED.1;
             let start = if was_deaf { first } else { from };
-            let read = end - start - stream.holes.within(start..end);
-            (read >= SHORTEST_PAST).then_some((start..end, read))
+            let lost = self.lost_in(id, [stream.gap.start, stream.gap.end].map(|at| collectors.slice(at)));
+            let parts = [start..lost.start.min(end), lost.end.max(start)..end];
+            let read =
+                parts.iter().map(|it| it.len() as Slice - stream.holes.within(it.clone())).sum::<Slice>();
+            (read >= SHORTEST_PAST).then_some((parts, read))
         });
         let windows = windows.collect_vec();
         let window_of = |it: &Specimen| windows.get(usize::from(it.collector))?.as_ref();
@@ -361,7 +367,8 @@ impl View<'_> {
             );
         }
         let usual = self.specimens.iter().filter_map(|it| {
-            let (_, read) = window_of(it).filter(|(window, _)| window.contains(&it.arrived))?;
+            let (_, read) =
+                window_of(it).filter(|(parts, _)| parts.iter().any(|part| part.contains(&it.arrived)))?;
             Some(it.portion.times(all / known / seconds(*read) as f32))
         });
         (windows.iter().any(Option::is_some) && known >= LEAST_KNOWN * all).then(|| usual.collect())

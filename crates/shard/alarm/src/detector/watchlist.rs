@@ -47,6 +47,8 @@ pub(super) struct Watchlist {
     /// What the next has taken, and what all have together.
     credit: [usize; 2],
     pub(super) is_scarce: bool,
+    /// Credit is scarce, and there is no time to choose matches for all that want it.
+    pub(super) is_crowded: bool,
     /// This replica's, among those of its shard.
     pub(super) place: usize,
     pub(super) is_rationed: bool,
@@ -110,7 +112,7 @@ impl Watchlist {
     }
 
     pub(super) fn has_room_to_describe(&self, more: usize) -> bool {
-        !self.is_scarce && self.wanted.len() - self.plain.len() + more <= MOST_DESCRIBED
+        !self.is_crowded && self.wanted.len() - self.plain.len() + more <= MOST_DESCRIBED
     }
 
     pub(super) fn is_plain(&self, prefix: IpNet) -> bool {

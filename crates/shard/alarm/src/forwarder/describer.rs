@@ -25,7 +25,7 @@ const BESIDE_EXCERPTS: (f32, i64) = (0.1, 1500);
 /// A description has at most so many of each tag: if it is of a tick, and of the last two seconds or of those before.
 const MOST: [usize; 2] = [32, 96];
 /// A tick describes the past of new targets until it has read so many specimens, and each target counts as some more.
-const READ_PER_TICK: (usize, usize) = (400_000, 500);
+const READ_PER_TICK: (usize, usize) = (1_600_000, 2000);
 /// The replicas ask for the same past within this time, and all get the one answer.
 const SAME_MS: i64 = 1000;
 /// After a longer step of true time, the ages of the specimens are not known.

@@ -7,6 +7,7 @@ use floodwall_alarm::Relations;
 use floodwall_model::*;
 use floodwall_sketch::Sample;
 use ipnet::IpNet;
+use itertools::Itertools;
 
 use crate::rig::*;
 use crate::services::*;
@@ -125,6 +126,144 @@ fn a_flood_that_imitates_the_service_is_stopped_and_said_to_be_inseparable() {
     assert_eq!(shard.dropped(host(), &voice()[1..], END), 0.0);
     let Fingerprint { collateral, is_separable, .. } = *fingerprint(&shard, host());
     assert!(!is_separable && collateral.is_some_and(|it| (7000..9500).contains(&it)), "{collateral:?}");
+}
+
+#[test]
+fn what_a_held_collector_lost_is_not_taken_for_a_quiet_past_of_the_service() {
+    let icmp = [Kind { protocol: 1, ..udp(1.0, HIGH, 0, 84..=84) }];
+    for (seed, has_restarted, loses) in itertools::iproduct!(0..6, [false, true], [false, true]) {
+        let mut shard = Shard::with_collectors(vec![row("10.1.0.0/16", [100, 1000, 20_000])], 1).seeded(seed);
+        shard.restarts.extend(has_restarted.then_some((0, -2000..-1000)));
+        shard.paused = -900..4000;
+        shard.carry(&victim(), &mail()[..3], 60.0, -2500..END);
+        shard.samples.retain(|(at, _)| !loses || !shard.paused.contains(&at.ms_since(START)));
+        shard.carry(&victim(), &one_length(1200), 300.0, ONSET..ONSET + 2000);
+        shard.carry(&victim(), &icmp, 150.0, ONSET + 2000..END);
+        shard.play_until(END - 200);
+        shard.detector.shapes(host());
+        shard.play_until(END);
+        let usual = shard.detector.shapes(host()).unwrap().usual.unwrap();
+        let kpps = usual.iter().map(|it| it.amounts[0]).sum::<f32>() / 1000.0;
+        let harm = shard.dropped(host(), &mail()[..3], END);
+        assert!(harm == 0.0 && (45.0..85.0).contains(&kpps), "{seed}, {loses}: {kpps}{}", shard.story());
+    }
+}
+
+#[test]
+fn a_second_vector_spares_a_service_that_began_during_the_attack() {
+    let seconds = [one_length(700), vec![Kind { protocol: 1, ..udp(1.0, HIGH, 0, 84..=84) }]];
+    let firsts = [one_length(1200), vec![tcp(1.0, 80, 0x02, 44..=44)]];
+    for (seed, first, second, hides) in itertools::iproduct!(0..3, &firsts, &seconds, [false, true]) {
+        let (mut shard, game) = (shard().seeded(seed), [udp(1.0, HIGH, 27015, 100..=300)]);
+        shard.hides_drops = hides;
+        shard.carry(&victim(), &mail()[..3], 20.0, 0..50_000);
+        shard.carry(&victim(), first, 250.0, ONSET..50_000);
+        shard.carry(&victim(), &game, 35.0, 23_000..50_000);
+        shard.carry(&victim(), second, 250.0, 40_000..50_000);
+        shard.play();
+        assert_parted(&shard, host(), (&game, second), 41_200);
+        assert_parted(&shard, host(), (&game, first), 50_000);
+    }
+}
+
+#[test]
+#[should_panic(expected = "of the service is dropped")]
+fn known_issue_a_service_that_begins_just_after_a_choice_is_spared() {
+    for seed in 0..3 {
+        let (mut shard, game) = (shard().seeded(seed), [udp(1.0, HIGH, 27015, 100..=300)]);
+        shard.carry(&victim(), &mail()[..3], 20.0, 0..24_000);
+        shard.carry(&victim(), &one_length(1200), 250.0, ONSET..24_000);
+        shard.carry(&victim(), &game, 35.0, ONSET + 5000..24_000);
+        shard.play();
+        assert_parted(&shard, host(), (&game, &one_length(1200)), 24_000);
+    }
+}
+
+#[test]
+fn what_an_order_has_just_stopped_is_no_vector_of_the_next_flood() {
+    for (seed, restarts) in itertools::iproduct!(0..4, [false, true]) {
+        let mut shard = shard().seeded(seed);
+        shard.carry(&victim(), &mail()[..3], 40.0, 0..46_000);
+        shard.carry(&victim(), &voice()[..1], 15.0, 0..46_000);
+        shard.carry(&victim(), &one_length(1200), 250.0, ONSET..46_000);
+        shard.carry(&victim(), &one_length(700), 250.0, 41_000..46_000);
+        shard.play_until(25_000);
+        let automatic = shard.filters[&host()].clone();
+        shard.set_filter(
+            host(),
+            Some(Filter { manual: with_matches(host(), "tcp").manual, ..automatic.clone() }),
+        );
+        shard.play_until(27_000);
+        if restarts {
+            shard.restart_replica();
+        }
+        shard.play_until(40_000);
+        shard.set_filter(host(), Some(automatic));
+        shard.play();
+        let dropped = [&mail()[..3], &one_length(700)].map(|it| shard.dropped(host(), it, 46_000));
+        assert_eq!(dropped, [0.0, 1.0], "{seed}, {restarts}{}", shard.story());
+    }
+}
+
+#[test]
+fn a_vector_that_has_long_passed_under_the_limit_is_stopped_when_it_grows() {
+    // The nearer its target stays to the limit, the longer a vector takes to prove.
+    let growths = [(20.0, 50.0, 300.0, 40_300), (20.0, 50.0, 60.0, 41_400), (32.0, 42.0, 40.0, 46_000)];
+    for (seed, (service, before, more, stopped_ms)) in itertools::iproduct!(0..5, growths) {
+        let mut shard = shard().seeded(seed);
+        shard.carry(&victim(), &voice(), service, 0..50_000);
+        shard.carry(&victim(), &one_length(1200), 250.0, ONSET..50_000);
+        shard.carry(&victim(), &one_length(700), before, 23_000..50_000);
+        shard.carry(&victim(), &one_length(700), more, 40_000..50_000);
+        shard.play();
+        assert_parted(&shard, host(), (&voice(), &one_length(700)), stopped_ms);
+    }
+}
+
+#[test]
+fn a_small_service_beside_a_large_one_is_spared_under_a_limit_on_its_protocol() {
+    for seed in 0..5 {
+        let mut row = row("10.1.0.0/16", [3000, 100_000, 1_000_000]);
+        let limit = Limit { pps: 100 * u64::from(RATE), ..Limit::NONE };
+        row.limits.by_class = vec![ClassLimit { classes: Protocol::Udp.classes(), limit }];
+        let (mut shard, flood) = (Shard::new(vec![row]).seeded(seed), [udp(1.0, HIGH, 5000, 1200..=1200)]);
+        shard.carry(&victim(), &mail()[..1], 1000.0, -2500..24_000);
+        shard.carry(&victim(), &voice()[..1], 15.0, -2500..24_000);
+        shard.carry(&victim(), &flood, 250.0, 12_000..24_000);
+        shard.play();
+        assert_parted(&shard, host(), (&voice()[..1], &flood), 24_000);
+    }
+}
+
+/// A flood in the service's protocol grows by so many thousand packets a second in each second.
+fn ramp(mut shard: Shard, (service_kpps, step): (f64, f64)) -> (Shard, [Kind; 1]) {
+    let flood = [udp(1.0, HIGH, 5000, 1200..=1200)];
+    shard.carry(&victim(), &voice()[..1], service_kpps, 0..70_000);
+    (0..50).for_each(|second| shard.carry(&victim(), &flood, step, ONSET + 1000 * second..70_000));
+    shard.play();
+    (shard, flood)
+}
+
+#[test]
+#[should_panic(expected = "of the service is dropped")]
+fn known_issue_a_flood_that_grows_slowly_in_the_services_own_protocol_is_parted_from_it() {
+    for seed in 0..10 {
+        let mut shard = shard().seeded(seed);
+        shard.hides_drops = true;
+        shard.carry(&victim(), &mail()[..3], 20.0, 0..70_000);
+        let (shard, flood) = ramp(shard, (15.0, 2.0));
+        assert_parted(&shard, host(), (&voice()[..1], &flood), 70_000);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the flood passes")]
+fn known_issue_a_flood_that_grows_very_slowly_beside_a_heavier_service_is_stopped() {
+    for seed in 0..10 {
+        let (shard, flood) = ramp(shard().seeded(seed), (80.0, 1.0));
+        assert!(!shard.filters.is_empty(), "{seed}: no rule");
+        assert!(shard.dropped(host(), &flood, 70_000) >= 0.5, "{seed}: the flood passes{}", shard.story());
+    }
 }
 
 #[test]
@@ -451,6 +590,45 @@ fn any_prefix_is_described_on_request_with_its_flood_and_what_was_usual() {
             "{text}: {found:?}"
         );
     }
+}
+
+/// None of the floods that begin at once on some hosts may begin with its whole protocol, which hidden drops would keep.
+fn assert_first_filters_are_narrow(victims: &[IpAddr], watch_ms: i64) {
+    let mut shard = Shard::with_collectors(vec![row("10.1.0.0/16", [25, 100_000, 1_000_000])], 1);
+    let (count, flood) = (victims.len(), [udp(1.0, HIGH, 9987, 1100..=1300)]);
+    shard.carry(victims, &voice(), count as f64 * 10.0, -2500..ONSET + 2000);
+    shard.carry(victims, &flood, count as f64 * 100.0, ONSET..ONSET + 2000);
+    (shard.commits, shard.watch_ms) = (false, vec![watch_ms]);
+    shard.play_until(ONSET + 2700);
+    let firsts = shard.all_crossings.iter().map(|(_, it)| it).unique_by(|it| it.target).collect_vec();
+    let whole = Selector::whole(Protocol::Udp);
+    let coarse =
+        firsts.iter().filter(|it| it.fingerprint.as_ref().unwrap().selectors.contains(&whole)).count();
+    assert_eq!(firsts.len(), count);
+    assert!(coarse == 0, "{coarse} of {count} begin coarse");
+}
+
+#[test]
+fn fifteen_hundred_floods_that_begin_at_once_get_narrow_first_filters() {
+    assert_first_filters_are_narrow(
+        &hosts("10.1.0.0/16").into_iter().step_by(43).take(1500).collect_vec(),
+        0,
+    );
+}
+
+#[test]
+#[should_panic(expected = "begin coarse")]
+fn known_issue_a_storm_on_fifteen_hundred_neighbours_gets_narrow_first_filters() {
+    assert_first_filters_are_narrow(&hosts("10.1.0.0/20")[..1500], 0);
+}
+
+#[test]
+#[should_panic(expected = "begin coarse")]
+fn known_issue_a_storm_on_three_thousand_hosts_gets_narrow_first_filters() {
+    assert_first_filters_are_narrow(
+        &hosts("10.1.0.0/16").into_iter().step_by(21).take(3000).collect_vec(),
+        200,
+    );
 }
 
 #[test]

@@ -8,14 +8,25 @@ use crate::services::*;
 const ONSET: i64 = 8000;
 const END: i64 = 14_000;
 
-/// A sibling that had no time for a search has given a flood its whole protocol. The flood then changes its length.
-fn changing_under_a_coarse_rule(seed: u64, hides_drops: bool, changes_at: i64) -> (Shard, [Kind; 1]) {
-    let (mut shard, host) = (shard().seeded(seed), victim()[0].into());
-    let [first, second] = [1200, 600].map(|length| [udp(1.0, HIGH, 9987, length..=length)]);
+fn serving(seed: u64) -> Shard {
+    let mut shard = shard().seeded(seed);
     shard.carry(&victim(), &voice(), 40.0, -2500..END);
+    shard
+}
+
+fn changing_under_a_coarse_rule(seed: u64, hides_drops: bool, changes_at: i64) -> (Shard, [Kind; 1]) {
+    let mut shard = serving(seed);
+    let [first, second] = [1200, 600].map(|length| [udp(1.0, HIGH, 9987, length..=length)]);
     shard.carry(&victim(), &first, 400.0, ONSET..END);
     shard.samples.retain(|(at, it)| it.bytes != 1200 || at.ms_since(START) < changes_at);
     shard.carry(&victim(), &second, 400.0, changes_at..END);
+    play_under_a_coarse_rule(&mut shard, hides_drops);
+    (shard, second)
+}
+
+/// A sibling that had no time for a search gives the flood its whole protocol.
+fn play_under_a_coarse_rule(shard: &mut Shard, hides_drops: bool) {
+    let host = victim()[0].into();
     (shard.hides_drops, shard.commits) = (hides_drops, false);
     shard.play_until(ONSET + 600);
     let mut filter = empty_filter(host);
@@ -23,7 +34,6 @@ fn changing_under_a_coarse_rule(seed: u64, hides_drops: bool, changes_at: i64) -
     shard.set_filter(host, Some(filter));
     shard.commits = true;
     shard.play();
-    (shard, second)
 }
 
 fn stays_stopped((shard, flood): &(Shard, [Kind; 1]), from: i64) -> bool {
@@ -54,5 +64,29 @@ fn known_issue_a_flood_that_changes_just_as_its_rule_is_narrowed_is_not_let_thro
     for seed in 0..5 {
         let played = changing_under_a_coarse_rule(seed, false, ONSET + 755);
         assert!(stays_stopped(&played, ONSET + 755), "{seed}{}", played.0.story());
+    }
+}
+
+#[test]
+#[should_panic(expected = "the service stays dropped")]
+fn known_issue_a_rule_that_began_coarse_is_narrowed_behind_hidden_drops() {
+    let (shard, _) = changing_under_a_coarse_rule(0, true, END);
+    assert!(
+        shard.dropped(victim()[0].into(), &voice(), END) <= 0.06,
+        "the service stays dropped{}",
+        shard.story()
+    );
+}
+
+#[test]
+fn a_rule_that_stays_coarse_behind_hidden_drops_is_called_inseparable_only_for_a_mimic() {
+    for (flood, is_separable) in [(udp(1.0, HIGH, 9987, 1200..=1200), true), (voice().remove(0), false)] {
+        for seed in 0..5 {
+            let mut shard = serving(seed);
+            shard.carry(&victim(), std::slice::from_ref(&flood), 400.0, ONSET..END);
+            play_under_a_coarse_rule(&mut shard, true);
+            let fingerprint = shard.filters[&victim()[0].into()].fingerprint.as_ref().unwrap();
+            assert_eq!(fingerprint.is_separable, is_separable, "{seed}{}", shard.story());
+        }
     }
 }
