@@ -258,6 +258,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A drop was refused for packets that were only redirected](drop-refused-under-a-redirect.md)
 - [A redirect lifted matches whose action an operator had chosen](redirect-lifted-chosen-matches.md)
 - [A small nftables rate limit dropped everything](small-rate-limit-dropped-all.md)
+- [Rules were installed though GoBGP selected no route](no-best-path-was-installed.md)
+- [A wider redirect takes traffic from an automatic blackhole](redirect-takes-from-a-blackhole.md)
 - [An expired order stayed for another match's flood](expired-order-stayed.md)
 - [An order that ran out left a whole protocol dropped, or a gap beside another match](order-ended-as-a-whole-protocol.md)
 - [Counters were taken for a flood that they did not prove](counters-taken-for-the-wrong-flood.md)

@@ -148,6 +148,19 @@ async fn a_router_is_sent_what_a_mended_set_lets_out_even_if_the_enforcer_was_aw
 
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
+async fn a_route_is_not_called_installed_if_gobgp_selects_no_best_paths() {
+    let _speakers = Speakers::with(&format!(
+        "{GOBGP}\n[global.route-selection-options.config]\ndisable-best-path-selection = true"
+    ));
+    let rig = Rig::start(FLOWSPEC).await;
+    rig.install(1, &[]).await;
+    rig.commit(2, &[filter("10.0.0.7/32", &[])]);
+    until(true, || rig.reported().1.is_some_and(|it| it.contains("does not advertise"))).await;
+    assert!(rig.targets().is_empty(), "it is listed");
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
 async fn a_route_that_an_export_policy_withholds_is_never_called_installed() {
     let _speakers = Speakers::with(&format!(
         "{GOBGP}\n[global.apply-policy.config]\ndefault-export-policy = 'reject-route'"

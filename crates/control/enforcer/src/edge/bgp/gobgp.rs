@@ -83,7 +83,7 @@ pub(super) struct Policy {
 #[derive(Default)]
 pub(super) struct Table {
     pub(super) ours: BTreeMap<Key, Actions>,
-    /// Where the best route, which alone is advertised, is not ours.
+    /// Where the best route, which alone is advertised, is not ours, or where there is none.
     pub(super) others_best: BTreeSet<Key>,
 }
 
@@ -186,9 +186,11 @@ impl Gobgp {
         let Version { global_table, no_neighbour, .. } = self.version;
         for path in self.paths(global_table, "", afi, safi).await? {
             let key = Key { afi, safi, nlri: path.nlri_binary };
-            if path.identifier == PATH_IDENTIFIER && path.neighbor_ip == no_neighbour {
-                table.ours.insert(key, attributes::actions(&path.pattrs_binary));
-            } else if path.best {
+            let is_ours = path.identifier == PATH_IDENTIFIER && path.neighbor_ip == no_neighbour;
+            if is_ours {
+                table.ours.insert(key.clone(), attributes::actions(&path.pattrs_binary));
+            }
+            if is_ours != path.best {
                 table.others_best.insert(key);
             }
         }

@@ -148,6 +148,16 @@ fn a_chosen_rate_limit_stays_beside_a_redirect_unless_it_would_let_the_diverted_
 }
 
 #[test]
+#[should_panic(expected = "the redirect takes it")]
+fn known_issue_a_wider_redirect_takes_nothing_from_a_blackhole() {
+    let mut bench = Bench::new(100);
+    bench.put(Filter { mitigation: Mitigation::Divert, ..filter(net("10.1.0.0/24"), &[Class::Udp]) });
+    bench.put(Filter { mitigation: Mitigation::Blackhole, ..filter(host(1), &[Class::Udp]) });
+    let other = Packet { protocol: Protocol::Tcp, ..Packet::to("10.1.0.1") };
+    assert_ne!(bench.router().verdict(other), Verdict::Redirect, "the redirect takes it");
+}
+
+#[test]
 fn nested_filters_with_any_fingerprints_and_orders_do_what_the_strictest_match_says() {
     for seed in 0..600 {
         let (mut bench, dice) = (Bench::new(100_000), &mut Dice(seed));
