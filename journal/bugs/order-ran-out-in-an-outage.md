@@ -12,6 +12,8 @@
 
 **Tests.** `an_order_that_ran_out_while_nothing_could_be_committed_gets_its_notice_and_then_ends` and `an_order_ends_though_every_commit_is_slow`.
 
-## What remains
+## An outage after the notice
 
-An independent, model-run test of recent fixes found that a flood which only nftables' counters show passes for 0.2 s, if all controllers are killed 2.5 s before the order's end and return 3 s after it (2 of 3 runs). By the code, the order has had its notice by then, so it ends before the empty account has any counters. No fix has been tried. `edges/order_ends_in_an_outage` is expected to fail.
+An independent, model-run test of recent fixes found that a flood which only nftables' counters show passed for 0.2 s, if all controllers were killed 2.5 s before the order's end and returned 3 s after it (2 of 3 runs). The order had had its notice, so it ended before the empty account had any counters.
+
+That test's build, 2fea2558, was older than a244c231, from which an overdue order starts the 4 s whether or not it has had notice. The bug was listed as open all the same. On later builds no packet passed in 45 runs, with up to eight at once on four cores and returns from 2.4 s before the end to 8 s after it. `edges/order_ends_in_an_outage` now holds that.
