@@ -165,9 +165,12 @@ impl Secrets {
         self.read(AUTHORITY_KEY)?;
         let mut revoked = lines(&self.0.join(REVOKED_TOKENS));
         revoked.extend(BTreeSet::from_iter(self.own_digests().chain(in_force.iter().cloned())));
+        // This comes first, since a token that has been overwritten can no longer be revoked.
+        if !revoked.is_empty() {
+            self.write(REVOKED_TOKENS, &revoked.join("\n"))?;
+        }
         self.write(OPERATOR_TOKEN, &floodwall_keys::new_token())?;
-        self.write(READ_ONLY_TOKEN, &floodwall_keys::new_token())?;
-        if revoked.is_empty() { Ok(()) } else { self.write(REVOKED_TOKENS, &revoked.join("\n")) }
+        self.write(READ_ONLY_TOKEN, &floodwall_keys::new_token())
     }
 
     /// Gives each node a new key and certificate.

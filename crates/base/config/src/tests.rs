@@ -206,6 +206,24 @@ fn a_renewed_token_is_private_whatever_the_old_file_was_and_a_failed_write_keeps
 }
 
 #[test]
+fn a_renewal_that_fails_at_any_file_and_is_run_again_revokes_the_first_tokens() {
+    for name in ["revoked-tokens", "operator.token", "read-only.token"] {
+        let (folder, config) = create(&SIZES.on_loopback());
+        let secrets = config.secrets();
+        let first = secrets.token_digests(Role::Controller).unwrap();
+        let obstacle = folder.path().join("secrets").join(name).with_added_extension("new");
+        fs::create_dir(&obstacle).unwrap();
+        secrets.renew_tokens(&[]).unwrap_err();
+        fs::remove_dir(obstacle).unwrap();
+        secrets.renew_tokens(&[]).unwrap();
+
+        let (revoked, _) = secrets.revoked_tokens(folder.path(), [].into());
+        assert!(first.iter().all(|digest| revoked.contains(digest)), "after a failure at {name}");
+        secrets.check_tokens().unwrap();
+    }
+}
+
+#[test]
 fn an_edit_does_not_open_a_file_that_was_made_private() {
     let (folder, config) = create(&SIZES.on_loopback());
     let path = folder.path().join(CONFIG_FILE);
