@@ -74,7 +74,7 @@ impl Address for Ipv6Addr {
 
     #[inline]
     fn prefix(self, length: u8) -> u64 {
-        let bits = self.to_bits() >> (128 - length);
+        let bits = self.to_bits().unbounded_shr((128 - length).into());
         bits as u64 ^ spread((bits >> 64) as u64, 64) as u64
     }
 
@@ -102,4 +102,15 @@ impl Address for Ipv6Addr {
 #[inline]
 pub(super) fn spread(number: u64, bits: u32) -> usize {
     (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - bits)) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_prefix_of_no_bits_holds_every_address() {
+        assert_eq!(Ipv4Addr::BROADCAST.prefix(0), Ipv4Addr::UNSPECIFIED.prefix(0));
+        assert_eq!(Ipv6Addr::from_bits(u128::MAX).prefix(0), Ipv6Addr::UNSPECIFIED.prefix(0));
+    }
 }
