@@ -442,6 +442,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 [Hooks](../hooks.md) has the design.
 
+- [A new leader paged before its edges had reported](new-leader-paged-before-its-edges-reported.md)
 - [A webhook that answered with `Connection: close` got a reset](answered-webhook-gets-a-reset.md)
 - [A FastNetMon script had the wrong bans under a cover](bans-under-covers.md)
 - [`fastnetmon-cidr` missed a `ban`](cidr-script-misses-a-ban.md)
@@ -673,6 +674,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 [Revocation](../revocation.md) has the design.
 
+- [A renewal that failed once revoked nothing](failed-renewal-revoked-nothing.md)
 - [An alert stayed with its target's former owner](alert-stays-with-the-former-owner.md)
 - [A token's holder could push entries out of the audit log](audit-entries-pushed-out.md)
 - [A folder wrote bundles whose certificates named another host](bundles-with-another-hosts-certificate.md)
@@ -767,6 +769,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 ## Others
 
+- [A watch on all of IPv6 overflowed a shift](whole-ipv6-watch-overflowed.md)
 - [Known issues of commits and access that are limits](limits-of-commits-and-access.md)
 - [Five known issues of edges and hooks that are limits, and not bugs](limits-of-edges-and-hooks.md)
 - [Four known issues that are limits of the design](limits-of-history-and-time.md)

@@ -225,6 +225,7 @@ impl Courier {
             }
             if !leads(&controller) {
                 self.lock().failing = None;
+                *self.sender.followed_at() = Instant::now();
                 reconciler.handle_deposed();
             } else if pace.allows(Instant::now()) && controller.peek(|ledger| self.deferral(ledger)).is_none()
             {

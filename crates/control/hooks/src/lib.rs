@@ -22,7 +22,7 @@ mod script;
 mod webhook;
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use floodwall_attacks::{Attacks, Search};
@@ -31,6 +31,7 @@ use floodwall_controller::Handle;
 use floodwall_model::{RuleId, Volume};
 use floodwall_node::Monitor;
 use floodwall_rules::{EdgeState, Event, EventKind};
+use tokio::time::Instant;
 
 use crate::bans::Bans;
 use crate::message::{News, Reach};
@@ -61,8 +62,14 @@ pub fn start(
     let dashboard = config.node(controller.name()).map_err(io::Error::other)?.member().http;
     let has_real_edge =
         config.nodes().any(|node| node.edge.as_ref().and_then(edge::Settings::device).is_some());
-    let sender =
-        Arc::new(Sender { describe, has_real_edge, dashboard, attacks, controller: controller.clone() });
+    let sender = Arc::new(Sender {
+        describe,
+        has_real_edge,
+        dashboard,
+        attacks,
+        controller: controller.clone(),
+        followed_at: Instant::now().into(),
+    });
     let courier = |hook: &Hook| {
         courier::Courier::new(hook, Receiver::new(hook, config), sender.clone(), families.of(&hook.name))
     };
@@ -89,6 +96,8 @@ struct Sender {
     dashboard: String,
     attacks: Arc<Attacks>,
     controller: Handle,
+    /// When this controller was last seen not to lead.
+    followed_at: Mutex<Instant>,
 }
 
 impl Sender {
@@ -173,7 +182,11 @@ impl Sender {
         }
     }
 
-    /// How many edges have an event's rule, once all do or they have had their time.
+    fn followed_at(&self) -> MutexGuard<'_, Instant> {
+        self.followed_at.lock().expect("a panic ends the process")
+    }
+
+    /// How many edges have an event's rule, once all do or they have had their time to tell this leader.
     async fn reach(&self, event: &Event) -> Reach {
         let id = event.rule.id();
         loop {
@@ -192,7 +205,8 @@ impl Sender {
                 Reach::of(edges.map(|edge| (edge.state, drains.until(&edge.name, context.now).is_some())))
             });
             let reach = reach.unwrap_or(Reach::Unknown);
-            let may_wait = (0..INSTALLED_WITHIN_MS).contains(&self.controller.now().ms_since(event.at));
+            let may_wait = (0..INSTALLED_WITHIN_MS).contains(&self.controller.now().ms_since(event.at))
+                || self.followed_at().elapsed() < Duration::from_millis(INSTALLED_WITHIN_MS as u64);
             if matches!(reach, Reach::All | Reach::Undrained | Reach::Unknown) || !may_wait {
                 return reach;
             }
