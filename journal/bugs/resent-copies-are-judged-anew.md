@@ -10,7 +10,7 @@
 
 The end alone was tried first. It left four windows complete at half, since a group is named for some seconds after its members have parted.
 
-**Cost.** After a resend, the six or seven seconds after two copies parted are refused. So are the windows of copies from two addresses whose router has fallen quiet, if one collector resends them over 5 s after the other.
+**Cost.** After a resend, the seconds after two copies parted are refused: six or seven in the simulated world, and up to about ten on real processes. So are the windows of copies from two addresses whose router has fallen quiet, if one collector resends them over 5 s after the other.
 
 **Tests.** The two that begin `former_copies` and `resent_copies_that_only_single_records_have_linked_do_not_add_up` in `crates/collect/collector/tests/streams/restarts.rs`, which fail without the fix. `regressions/exports/former_copies_count_as_one_when_resent.py`, also with `V=9,9,parts,resend,live` and `V=9,9,late,filter,resend`.
 
