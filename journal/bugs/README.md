@@ -614,6 +614,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 [Plans](../plans.md) and [the customer file](../customer-file.md) have the design.
 
+- [A list lost a prefix's length, or a returning customer's limits](list-lost-a-length-or-a-customers-limits.md)
 - [A row that is listed in pieces stays split, or loses its limits](rows-in-pieces-lose-their-limits.md)
 - [The number of an abandoned plan passed as a base](abandoned-plan-number-as-a-base.md)
 - [A reload whose client had gone was made later](abandoned-reload.md)

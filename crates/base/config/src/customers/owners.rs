@@ -14,6 +14,8 @@ use crate::{Error, SourceFile, parse_network};
 
 /// What `bgpq4` calls a list that was given no name.
 const UNNAMED: &str = "NN";
+/// The words that head a column of prefixes' lengths.
+const LENGTH_WORDS: [&str; 6] = ["length", "len", "prefixlen", "mask", "netmask", "masklen"];
 
 #[derive(Debug, Default)]
 pub struct Owners {
@@ -136,6 +138,10 @@ impl Owners {
                 return Err(failure(format!(
                     "{customer:?} may be a formula's error; write ' before it if it is a name"
                 )));
+            } else if let Some(heading) = layout.length_apart(&record).filter(|_| !prefix.contains('/')) {
+                return Err(failure(format!(
+                    "{prefix:?} has no length, and the column {heading:?} is not read; write it as ADDRESS/LENGTH"
+                )));
             } else if !customer.is_empty() {
                 let tenant = Vec::from_iter(
                     layout
@@ -220,6 +226,13 @@ impl Layout {
                 },
             )
         })
+    }
+
+    /// The heading under which a record gives a prefix's length or mask.
+    fn length_apart(&self, record: &StringRecord) -> Option<&str> {
+        let is_length = |heading: &str| plain(heading).split('_').any(|word| LENGTH_WORDS.contains(&word));
+        let mut cells = self.headings.iter().zip(record);
+        cells.find(|(heading, cell)| is_length(heading) && !cell.trim().is_empty()).map(|it| it.0.trim())
     }
 
     /// Whether the quotes of a record with this prefix are left open, or hold a line that has another prefix in that column.

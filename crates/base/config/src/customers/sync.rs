@@ -43,8 +43,13 @@ pub fn sync_rows(source: &SourceFile, mut owners: Owners, keeps_others: bool) ->
     let file = Rows::read(source)?;
     let known = file.customers();
     let mut spellings = Spellings::of(known.iter().copied());
+    // These customers' settings would not return under another spelling.
+    let lost = file.comments().filter(|(_, row)| row.mark == Some(Mark::Lost));
+    let away = BTreeSet::from_iter(lost.map(|(_, row)| row.customer.as_str()));
+    let former = Spellings::of(away.iter().copied());
     for new in owners.named.iter().filter(|name| !known.contains(name.as_str())) {
-        spellings.add(new).map_err(|cause| Error::in_file(&owners.path, cause))?;
+        let as_before = if away.contains(new.as_str()) { Ok(()) } else { former.check(new) };
+        spellings.add(new).and(as_before).map_err(|cause| Error::in_file(&owners.path, cause))?;
     }
     let donors = hand_over_in_pieces(&file, &mut owners);
     let others = file.live.iter().filter(|(prefix, row)| {

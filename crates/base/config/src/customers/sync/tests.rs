@@ -201,6 +201,26 @@ fn another_spelling_of_a_name_is_refused() {
 }
 
 #[test]
+fn another_spelling_of_a_customer_whose_settings_wait_in_a_comment_is_refused() {
+    let away = source(&sync(FILE, "acme,10.0.0.0/16\n").text);
+    let list = source("customer,prefix\nacme,10.0.0.0/16\nBOLT,10.1.0.0/23\n");
+    let error = sync_rows(&away, Owners::parse(&list).unwrap(), false).unwrap_err().to_string();
+    assert!(error.contains("\"BOLT\" may be another spelling of \"bolt\""), "{error}");
+    assert!(sync(&away.text, SAME).text.contains("\nbolt,10.1.0.0/23,50k"));
+}
+
+#[test]
+fn an_address_whose_length_has_a_column_of_its_own_is_not_taken_for_a_host() {
+    for (heading, length) in [("length", "16"), ("Prefix Length", "/16"), ("Netmask", "255.255.0.0")] {
+        let read = |row: &str| Owners::parse(&source(&format!("customer,prefix,{heading}\n{row}\n")));
+        let error = read(&format!("acme,10.0.0.0,{length}")).unwrap_err().to_string();
+        assert!(error.contains("line 2") && error.contains(heading), "{error}");
+        read(&format!("acme,10.0.0.0/16,{length}")).unwrap();
+        read("acme,10.0.0.7,").unwrap();
+    }
+}
+
+#[test]
 fn no_line_of_a_list_is_passed_over_or_given_to_a_namesake() {
     for (text, cause) in [
         (
