@@ -45,9 +45,10 @@ fn step_for(name: &str, stamp: u32) -> Option<Step> {
         ("plans", 2) => plan::convert_cache,
         ("rules", 1) => |it| to_v060::enforcer::convert(it).and_then(|()| enforcer::convert(it)),
         ("rules", 2) => enforcer::convert,
-        ("attacks", 1) => attacks::convert,
+        // A restore keeps the replaced folder's file under the second name.
+        ("attacks" | "attacks-newer", 1) => attacks::convert,
         // It has also gained a table of its retention, which is made when that is first noted.
-        ("attacks", 2) => attacks::convert_heads,
+        ("attacks" | "attacks-newer", 2) => attacks::convert_heads,
         ("collector", 1) => collector::convert,
         ("collector", 2) => collector::convert_from_v060,
         // A saved minute never changes, and a month of them would take long to write again.
