@@ -45,6 +45,7 @@ struct Health {
     silent_collectors: i64,
     archive: floodwall_archive::Health,
     suspicions: Vec<floodwall_model::Suspicion>,
+    unheard_collectors: Vec<NodeName>,
     has_compared_exports: bool,
     lesser_exports: Vec<(std::net::IpAddr, floodwall_model::NodeName)>,
 }
@@ -264,6 +265,7 @@ impl Driver {
             silent_collectors: self.metrics.silent_collectors.get(),
             archive: self.archive.health(),
             suspicions: self.replica.suspicions().to_vec(),
+            unheard_collectors: self.replica.unheard_collectors(self.now()),
             has_compared_exports: self.replica.has_compared_exports(self.now()),
             lesser_exports: self.replica.lesser_exports().cloned().collect(),
         };

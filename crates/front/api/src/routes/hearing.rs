@@ -66,6 +66,8 @@ impl Hearing {
         }
         // The replicas have not yet said whether a new export is a copy.
         exporters.retain(|it| it.health.state != ExporterState::WarmingUp);
+        let cut_off = cut_off(reports(api));
+        exporters.retain(|it| !cut_off.contains(&it.collector));
         Ok(Self::of(api, &exporters))
     }
 
@@ -79,8 +81,9 @@ impl Hearing {
 }
 
 /// What a replica says of the exports.
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 struct Report {
+    unheard_collectors: Vec<NodeName>,
     has_compared_exports: bool,
     lesser_exports: Vec<(IpAddr, NodeName)>,
 }
@@ -100,6 +103,17 @@ fn lesser_exports(api: &Api) -> BTreeSet<(IpAddr, NodeName)> {
 fn has_each_compared(reports: impl Iterator<Item = (Option<ShardId>, Option<Report>)>) -> bool {
     let replicas = reports.map(|(shard, report)| (shard, report.is_some_and(|it| it.has_compared_exports)));
     replicas.into_grouping_map().max().into_values().all(|has_compared| has_compared)
+}
+
+/// The collectors that half or more of some shard's running replicas do not hear. A new replica may have heard none yet.
+fn cut_off(reports: impl Iterator<Item = (Option<ShardId>, Option<Report>)>) -> BTreeSet<NodeName> {
+    let running =
+        reports.filter_map(|(shard, report)| Some((shard, report.filter(|it| it.has_compared_exports)?)));
+    let of_shard = |reports: Vec<Report>| {
+        let (replicas, unheard) = (reports.len(), reports.into_iter().flat_map(|it| it.unheard_collectors));
+        unheard.counts().into_iter().filter(move |(_, count)| 2 * count >= replicas).map(|(name, _)| name)
+    };
+    running.into_group_map().into_values().flat_map(of_shard).collect()
 }
 
 /// The routers that a collector had when this controller last heard it, or else when it was drained.
@@ -168,9 +182,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_collector_is_cut_off_unless_most_running_replicas_of_each_shard_hear_it() {
+        let replica = |(shard, unheard): (ShardId, Option<&str>)| {
+            let report = |names: &str| Report {
+                unheard_collectors: names.chars().map(|it| it.to_string().into()).collect(),
+                has_compared_exports: true,
+                lesser_exports: Vec::new(),
+            };
+            (Some(shard), unheard.map(report))
+        };
+        let replicas =
+            [(0, Some("xy")), (0, Some("x")), (0, Some("")), (1, Some("z")), (1, Some("")), (1, None)];
+        assert_eq!(cut_off(replicas.into_iter().map(replica)), ["x".into(), "z".into()].into());
+    }
+
+    #[test]
     fn no_export_is_relied_on_until_a_running_replica_of_each_shard_has_compared_them() {
         let has_compared = |replicas: [Option<bool>; 4]| {
-            let report = |has_compared_exports| Report { has_compared_exports, lesser_exports: Vec::new() };
+            let report = |has_compared_exports| Report { has_compared_exports, ..Report::default() };
             has_each_compared([0, 0, 1, 1].map(Some).into_iter().zip(replicas.map(|it| it.map(report))))
         };
         assert!(has_compared([Some(true), None, Some(false), Some(true)]));

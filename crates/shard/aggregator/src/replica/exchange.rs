@@ -138,8 +138,7 @@ impl Replica {
             self.resent_at = now.instant;
         }
         let done = self.minutes_done(now);
-        let silent = collectors.iter().filter(|id| self.streams.is_silent(**id, now.instant));
-        let silent: Vec<_> = silent.map(|id| self.streams.name(*id).clone()).collect();
+        let silent = self.unheard_collectors(now);
         let lag = Duration::from_millis(self.detector.lag_ms(now.time).unsigned_abs());
         let own = Handicap { silent: &silent, unreached: &self.unreached, lag };
         let mut replicas = self.plans.newest().replicas(self.shard);

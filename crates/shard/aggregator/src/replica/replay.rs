@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use floodwall_model::Epoch;
+use floodwall_model::{Epoch, NodeName};
 use rangemap::RangeSet;
 
 use super::Replica;
@@ -42,6 +42,13 @@ impl Replica {
         };
         now.instant - self.started.instant >= CONNECTS_WITHIN + COMPARES_FOR
             || self.collectors_of(now.time.epoch() - 59).all(is_heard)
+    }
+
+    /// The plan's collectors that it does not hear.
+    pub fn unheard_collectors(&self, now: Now) -> Vec<NodeName> {
+        let all = &self.collectors[&self.plans.at(now.time.epoch()).version];
+        let silent = all.iter().filter(|id| self.streams.is_silent(**id, now.instant));
+        silent.map(|id| self.streams.name(*id).clone()).collect()
     }
 
     /// The recent minutes that need no deltas: they are saved, or this shard never had them.
