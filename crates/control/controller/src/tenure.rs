@@ -125,6 +125,23 @@ impl Tenure {
         by_plan
     }
 
+    /// The prefixes that have become rows since some second, each with the last time that it did.
+    pub fn added_since(&self, since: Epoch) -> HashMap<IpNet, Epoch> {
+        let mut added = HashMap::new();
+        for change in self.changes.iter().filter(|it| it.from > since) {
+            let renamed = HashSet::<_>::from_iter(change.removed.iter().map(|(_, prefix)| prefix));
+            let new = change.added.iter().filter(|(_, prefix)| !renamed.contains(prefix));
+            added.extend(new.map(|(_, prefix)| (*prefix, change.from)));
+        }
+        added
+    }
+
+    /// The rows that a customer has lost since some second.
+    pub fn lost_since(&self, customer: &str, since: Epoch) -> impl Iterator<Item = IpNet> {
+        let lost = self.changes.iter().filter(move |it| it.from > since).flat_map(|it| &it.removed);
+        lost.filter(move |(name, _)| name == customer).map(|(_, prefix)| *prefix)
+    }
+
     pub fn known_from(&self) -> Epoch {
         self.known_from
     }
@@ -248,6 +265,18 @@ mod tests {
         let ended = access.tokens().map(|it| &it.digest).filter(|it| access.token_in_effect(it).is_none());
         assert_eq!(Vec::from_iter(ended), ["bolt1"]);
         assert_eq!(["acme", "bolt"].map(|name| access.reused_from(name)), [0, starts[1]]);
+    }
+
+    #[test]
+    fn a_row_that_changes_its_name_is_lost_to_its_customer_and_is_no_new_row() {
+        let mut state = State::default();
+        adopt(&mut state, 1000, &[("acme", 1)]);
+        let changed = adopt(&mut state, 2000, &[("bolt", 2)]);
+        let tenure = state.registry.tenure();
+        let [first, second] = ["0.0.1.0/24", "0.0.2.0/24"].map(|it| it.parse::<IpNet>().unwrap());
+        assert_eq!(tenure.added_since(1500), [(second, changed)].into());
+        assert_eq!(Vec::from_iter(tenure.lost_since("acme", 1500)), [first]);
+        assert_eq!((tenure.added_since(changed).len(), tenure.lost_since("acme", changed).count()), (0, 0));
     }
 
     #[test]

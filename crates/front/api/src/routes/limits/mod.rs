@@ -2,6 +2,7 @@
 
 mod learning;
 pub mod preview;
+mod sight;
 pub mod suggest;
 mod totals;
 

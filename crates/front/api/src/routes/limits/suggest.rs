@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::learning::{Alert, Flood, History, SLICES_TO_SUSTAIN, Terms, sort_alerts};
+use super::sight::Sight;
 use super::totals::Totals;
 use super::{DAY, Peaks, Period, Reader, rows_with_exempt_traffic};
 use crate::advice::{USUAL_SAMPLING_RATE, limit_worth};
@@ -148,6 +149,7 @@ struct Learner {
     hiding: HashMap<RowId, Vec<Hiding>>,
     /// The starts of the slices in which any row may have had a rule that left no record.
     unwatched: BTreeSet<Epoch>,
+    sight: Sight,
     histories: HashMap<RowId, History>,
     totals: Totals,
 }
@@ -187,6 +189,7 @@ impl Reader for Learner {
             }
         }
         if peaks != Peaks::default() || flood == Some(Flood::Rule) {
+            self.sight.handle_traffic(self.plan.customers.row(row).prefix, slice.start);
             self.histories.entry(row).or_default().add(slice.start, peaks, flood);
             self.totals.handle_peak(self.plan.customers.row(row), peaks[Level::Prefix as usize], flood);
         }
@@ -226,6 +229,7 @@ pub(in crate::routes) async fn suggest(
             floods,
             hiding,
             unwatched,
+            sight: Sight::read(&api, &period).await?,
             histories: HashMap::new(),
             totals: Totals::default(),
         };
@@ -380,12 +384,18 @@ impl Learner {
         let (mut proposals, mut left_out, mut edits) = (Vec::new(), Vec::new(), RowEdits::new());
         let (idle, mut undecided, mut always_over) = (History::default(), BTreeSet::new(), BTreeSet::new());
         let (with_exempt, mut not_raised) = (rows_with_exempt_traffic(&self.plan), BTreeSet::new());
+        let (slices_of, mut little_seen) = (self.sight.counter(saved), BTreeSet::new());
         let is_own = |row: &Row| self.own.iter().any(|network| network.contains(&row.prefix));
         for (row, id) in self.plan.customers.rows().iter().zip(0..) {
             let history = self.histories.get(&id).unwrap_or(&idle);
-            let (peaks, learned) = (history.peaks(), history.sustained(saved.len()));
+            let slices = slices_of(row.prefix);
+            little_seen.extend((2 * slices < saved.len()).then_some(row.prefix));
+            if slices == 0 {
+                continue;
+            }
+            let (peaks, learned) = (history.peaks(), history.sustained(slices));
             let is_vouched_for = is_own(row);
-            let is_undecided = history.has_recurring_alerts(saved.len()) && !is_vouched_for;
+            let is_undecided = history.has_recurring_alerts(slices) && !is_vouched_for;
             let learned = learned.filter(|_| !is_undecided);
             undecided.extend(is_undecided.then_some(row.prefix));
             let is_unasked = learned.is_some() && history.is_always_over() && !is_vouched_for;
@@ -434,7 +444,7 @@ impl Learner {
                 edits.insert(prefix.into(), Some(cells));
             }
         }
-        proposals.extend(self.totals.propose(&self.plan, (terms, saved.len()), is_own, &mut edits));
+        proposals.extend(self.totals.propose(&self.plan, (terms, &slices_of), is_own, &mut edits));
         let rise = |it: &Proposal| {
             (it.proposed.pps as f64 / it.limit.pps as f64).max(it.proposed.bps as f64 / it.limit.bps as f64)
         };
@@ -449,6 +459,9 @@ impl Learner {
         let why =
             "an alert that fills the whole period is taken for its row's own traffic; make sure of that for";
         warnings.extend(naming(why, &always_over));
+        let why = "some rows are new, or have nothing in minutes that are partial, for most of the period; they learn \
+                   only from the rest of it, and keep their limits if there is none:";
+        warnings.extend(naming(why, &little_seen));
         let suggestions = Suggestions {
             based_on: self.plan.version,
             from: saved[0],
@@ -495,9 +508,21 @@ mod tests {
         let file = floodwall_config::SourceFile { path: "customers.csv".into(), text };
         let customers = floodwall_config::parse_customers(&file, &Default::default()).unwrap();
         let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
-        let (own, floods, flooded_inside, seen, loaded, hiding, unwatched, histories, totals) =
+        let (own, floods, flooded_inside, seen, loaded, hiding, unwatched, sight, histories, totals) =
             Default::default();
-        Learner { plan, own, floods, flooded_inside, seen, loaded, hiding, unwatched, histories, totals }
+        Learner {
+            plan,
+            own,
+            floods,
+            flooded_inside,
+            seen,
+            loaded,
+            hiding,
+            unwatched,
+            sight,
+            histories,
+            totals,
+        }
     }
 
     #[test]
@@ -612,6 +637,27 @@ mod tests {
             let raised = proposals.iter().find(|it| it.level == Level::Host && it.proposed.pps > 200_000);
             assert_eq!(raised.map(|it| it.proposed.pps), proposed, "{victim}, {around}");
         }
+    }
+
+    #[test]
+    fn a_row_is_not_taken_for_idle_in_partial_slices_or_before_it_was_added() {
+        let period = Period { epochs: 0..180, slice_seconds: 60 };
+        let lowered = |partial: &[Epoch], added: Epoch, busy_from: Epoch| {
+            let mut learner = learner("acme,10.0.0.0/16,2M", Policy::default());
+            learner.sight.partial.extend(partial);
+            learner.sight.added.insert("10.0.0.0/16".parse().unwrap(), added);
+            for slice in period.slices().filter(|it| it.start >= busy_from) {
+                learner.handle_peaks(0, &slice, [Volume { packets: 600_000, bytes: 0 }; 3]);
+            }
+            let all = learner.conclude(&period, &[0, 60, 120], Terms { may_lower: true, ..TERMS }, 9).0;
+            all.proposals.iter().find(|it| it.level == Level::Host).map(|it| it.proposed.pps)
+        };
+        assert_eq!([lowered(&[0, 60, 120], 0, 180), lowered(&[], 130, 180)], [None; 2]);
+        assert_eq!(
+            [lowered(&[0, 60, 120], 0, 0), lowered(&[0, 60], 0, 120), lowered(&[], 130, 120)],
+            [Some(1_800_000); 3]
+        );
+        assert_eq!([lowered(&[0], 0, 180), lowered(&[], 0, 120)], [Some(200_000); 2]);
     }
 
     /// Whether a row's limits are rewritten, if it has alerts for 1 Mpps in these seconds and little else.

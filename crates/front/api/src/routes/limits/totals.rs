@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use floodwall_config::{RowEdits, RowKey, rate};
 use floodwall_model::{Epoch, Level, Limit, Plan, Row, Unit, Volume};
+use ipnet::IpNet;
 use itertools::Itertools;
 
 use super::learning::{Flood, History, Terms};
@@ -41,7 +42,7 @@ impl Totals {
     pub(super) fn propose(
         &self,
         plan: &Plan,
-        (terms, slices): (Terms, usize),
+        (terms, slices_of): (Terms, impl Fn(IpNet) -> usize),
         is_own: impl Fn(&Row) -> bool,
         edits: &mut RowEdits,
     ) -> Vec<Proposal> {
@@ -56,6 +57,7 @@ impl Totals {
         let mut proposals = Vec::new();
         for (customer, history) in &self.histories {
             let (rows, (first, _)) = (&rows[customer], rows[customer][0]);
+            let slices = rows.iter().map(|(row, _)| slices_of(row.prefix)).min().unwrap_or(0);
             let is_undecided =
                 history.has_recurring_alerts(slices) && !rows.iter().all(|(row, _)| is_own(row));
             let Some([.., sustained]) = history.sustained(slices).filter(|_| !is_undecided) else { continue };
