@@ -29,6 +29,9 @@ const SAMPLE_SECONDS: i64 = 300;
 /// tenth of a second's worth of rows, and one request up to ten seconds' worth.
 const ROWS_A_QUESTION: i64 = 640_000;
 const ROWS_A_REQUEST: i64 = 100 * ROWS_A_QUESTION;
+/// Rows that are read one by one cost a page for each minute, and as much as so many minutes for each question.
+const LEAST_SUMMED_MINUTES: usize = 2_000;
+const MOST_SUMMED_MINUTES: usize = 2_000_000;
 const MIXED_NOTE: &str = "Some minutes are gaps, because this network was no row of its own then, and its traffic cannot be told from that of the rest of its subnet.";
 
 type Minutes = BTreeMap<Epoch, (Status, Precision, [Count; 6])>;
@@ -48,7 +51,7 @@ pub(super) struct MinutesQuery {
     customer: Option<String>,
     /// Only the traffic of the customer file's row with this prefix, without the rows nested in it.
     prefix: Option<String>,
-    /// Only the traffic to this network, nested rows included unless `customer` is given. A part of a row is widened to that row.
+    /// Only the traffic to this network, nested rows included unless `customer` is given. A customer's token always gets its own nested rows. A part of a row is widened to that row.
     within: Option<String>,
 }
 
@@ -138,8 +141,17 @@ pub(super) async fn minutes(
             "the network holds {rows} rows, so at most {hours} hours can be read"
         )));
     }
-    let minutes =
+    let inner = match &subject {
+        Subject::Row { customer, prefix } if query.within.is_some() && caller.tenant().is_some() => {
+            own_rows_inside(&api, customer, *prefix, &epochs)?
+        }
+        _ => Vec::new(),
+    };
+    let mut minutes =
         api.traffic.minutes(&subject, epochs.clone(), ROWS_A_QUESTION / rows).await?.split_off(&caller.since);
+    for row in inner {
+        add_minutes(&mut minutes, api.traffic.minutes(&row, epochs.clone(), ROWS_A_QUESTION).await?);
+    }
     let uncounted = owned::uncounted(&api, subject.clone(), &minutes).await?;
     let history = offload(move || {
         let (mut minutes, note) = without_gaps(minutes, &uncounted, &subject);
@@ -156,6 +168,37 @@ pub(super) async fn minutes(
         SavedMinutes { step, points, network, note, summary: usage(&minutes, epochs) }
     });
     Ok(Json(history.await))
+}
+
+/// A customer's token gets a network as the sum of its own rows, so that it holds nothing of another's.
+fn own_rows_inside(
+    api: &Api,
+    customer: &str,
+    outer: IpNet,
+    epochs: &Range<Epoch>,
+) -> Result<Vec<Subject>, Error> {
+    let (plan, tenure) = (api.plan()?, api.controller.registry(|it| it.tenure().clone()));
+    let own = plan.customers.inside(outer).filter(|row| row.customer == customer).map(|row| row.prefix);
+    let all = own.chain(tenure.lost_since(customer, epochs.start));
+    let inner = BTreeSet::from_iter(all.filter(|it| *it != outer && outer.contains(it)));
+    if inner.len() * minutes_in(epochs).max(LEAST_SUMMED_MINUTES) > MOST_SUMMED_MINUTES {
+        let why =
+            "the network holds too many rows for so long a time; ask for less, or give `prefix` for one row";
+        return Err(Error::Invalid(why.into()));
+    }
+    Ok(inner.into_iter().map(|prefix| Subject::Row { customer: customer.into(), prefix }).collect())
+}
+
+/// A minute that only one of the two has becomes a gap.
+fn add_minutes(sum: &mut BTreeMap<Epoch, SavedMinute>, more: BTreeMap<Epoch, SavedMinute>) {
+    sum.retain(|epoch, minute| {
+        let Some(other) = more.get(epoch) else { return false };
+        minute.by_protocol = std::array::from_fn(|it| minute.by_protocol[it] + other.by_protocol[it]);
+        if other.status != Status::Complete {
+            minute.status = other.status;
+        }
+        true
+    });
 }
 
 fn subject(query: &MinutesQuery, plan: &Plan) -> Result<Subject, Error> {
