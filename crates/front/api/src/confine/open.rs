@@ -36,6 +36,8 @@ const SUMS: &str = "incidents matching id customer first_target target incident 
 
 /// The fields whose own keys are data, and which pass whole.
 pub(super) const TABLES: [&str; 2] = ["limits", "outcomes"];
+/// The fields that give a number for each of an attack's lists. Those of the closed lists are left out.
+pub(super) const BY_LIST: [&str; 2] = ["others", "unknown"];
 /// What a rule keeps of the flood that an earlier owner of its target got.
 pub(super) const OF_FIRST_OWNER: Fields = &[
     STORY,

@@ -4,7 +4,7 @@ use floodwall_model::{Customers, Epoch, Plans, Time};
 use ipnet::IpNet;
 use serde_json::{Map, Value};
 
-use super::open::{Fields, MEASURED, OF_FIRST_OWNER, TABLES};
+use super::open::{BY_LIST, Fields, MEASURED, OF_FIRST_OWNER, TABLES};
 use super::{Tenant, is_behind_live};
 
 const WITHHELD: &str = "(withheld)";
@@ -114,6 +114,10 @@ impl Sieve<'_> {
         match value {
             value if !has(self.fields, name) => withheld(&value),
             value if TABLES.contains(&name) => value,
+            Value::Object(mut shares) if BY_LIST.contains(&name) => {
+                shares.retain(|list, _| has(self.fields, list));
+                Value::Object(shares)
+            }
             Value::String(network) if name == "src" && self.is_anothers(&network) => Value::Null,
             Value::String(text) if WITH_SOURCES.contains(&name) => {
                 let words =
@@ -175,6 +179,13 @@ mod tests {
             ),
             Some(rule(Value::Null, json!([]), "udp src (withheld); tcp src 192.0.2.0/24"))
         );
+    }
+
+    #[test]
+    fn a_closed_list_has_no_entry_among_the_shares_of_lists() {
+        let rule = |shares: &Value| json!({"described": {"others": shares, "unknown": shares}});
+        let shown = for_acme("rule", 0, 200, rule(&json!({"interfaces": 1.0, "lengths": 0.5})));
+        assert_eq!(shown, Some(rule(&json!({"lengths": 0.5}))));
     }
 
     #[test]
