@@ -28,6 +28,13 @@ test("a list's changes are shown before they are made, and one that looks cut sh
   await offer("Prefix,Tenant\n198.18.0.0/24,acme\n198.18.1.0/24,acme\n198.18.2.0/24,<b>cora");
   await see(page, "row 198.18.2.0/24 (<b>cora)");
   assert.equal((await cluster.get(SERVER, "plans")).version, 1);
+  const others = page.getByLabel("Customers that the list does not name");
+  await others.selectOption("true");
+  await press(page, "Sync…");
+  await see(page, "2 added, 0 removed, 0 changed", "dialog");
+  await page.keyboard.press("Escape");
+  await others.selectOption("false");
+  await see(page, "row 198.19.0.0/24");
   await press(page, "Sync…");
   await see(page, "2 added, 1 removed, 0 changed", "dialog");
   await see(page, "may have been cut short", "dialog");

@@ -24,15 +24,25 @@ export const syncTab = () => {
   /** A list, and what a dry run says of it. @type {Job<any>} */
   const trial = new Job();
 
+  /** @type {Promise<string> | undefined} */
+  let list;
+
+  function tryList() {
+    if (!list) return;
+    const [keep_others, text] = [entered("others"), list];
+    trial.run(async () => {
+      const [terms, owners] = [{ keep_others, dry_run: "true", limit: MOST_DIFFERENCES }, await text];
+      return { owners, keep_others, ...(await callPatiently("POST", "sync", terms, { owners })) };
+    });
+  }
+
   function chooseFile() {
     const picker = /** @type {HTMLInputElement} */ (h("input", { type: "file", accept: ".csv,.txt,.json" }));
-    picker.onchange = () =>
-      trial.run(async () => {
-        const [file] = picker.files ?? [];
-        const [keep_others, owners] = [entered("others"), await textOf(file)];
-        const terms = { keep_others, dry_run: "true", limit: MOST_DIFFERENCES };
-        return { owners, keep_others, ...(await callPatiently("POST", "sync", terms, { owners })) };
-      });
+    picker.onchange = () => {
+      const [file] = picker.files ?? [];
+      list = textOf(file);
+      tryList();
+    };
     picker.click();
   }
 
@@ -43,6 +53,7 @@ export const syncTab = () => {
     confirm("Sync with this list?", "Sync", content, async (form) => {
       const terms = { keep_others, allow_removal: `${form.has("removal")}` };
       tried.applied = (await callPatiently("POST", "sync", terms, { owners, based_on: version })).version;
+      list = undefined;
     });
   }
 
@@ -54,6 +65,7 @@ export const syncTab = () => {
       h("option", { value: "false" }, "Remove customers that it does not name"),
       h("option", { value: "true" }, "Keep customers that it does not name"),
     );
+    others.onchange = tryList;
     return [
       panel(
         "Sync prefixes",
