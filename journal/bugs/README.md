@@ -143,6 +143,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A replica that was held up gave host floods their subnet](held-replica-blocked-a-subnet.md)
 - [Mean lengths hide a carpet behind its hosts' matches](mean-lengths-hide-a-carpet.md)
 - [A total picked a subnet for a flood that had moved](total-picks-a-subnet-for-a-moved-flood.md)
+- [A total blocked its busiest innocent row](total-blocked-its-busiest-row.md)
+- [Each of a total's rules took the kinds of all the others](total-gave-every-pick-every-kind.md)
 - [A second vector took a service that the usual traffic lacked](usual-traffic-was-never-renewed.md)
 - [A small service on a busy host was thinned away](small-service-was-thinned-away.md)
 - [A slow ramp keeps its whole protocol dropped](ramp-kept-its-whole-protocol.md)

@@ -311,3 +311,78 @@ fn a_waiting_pick_whose_flood_shrinks_stands_while_the_total_needs_it() {
     let blocked = blocked_after_a_pause([260.0, 115.0, 115.0, 115.0].map(|kpps| (1, kpps)));
     assert_eq!(blocked, [net("10.0.1.1/32")]);
 }
+
+#[test]
+fn each_of_a_totals_rules_takes_only_the_kinds_that_have_risen_at_its_target() {
+    let mut network = only_a_total(0);
+    network.send(PROMPT, &hosts_of(0)[..1], Class::Udp, 30.0, -3000..9000);
+    network.send(PROMPT, &hosts_of(3), Class::Tcp, 210.0, -3000..9000);
+    let floods = [Class::Syn, Class::Udp, Class::Icmp];
+    (0..).zip(floods).for_each(|(nth, it)| network.send(PROMPT, &hosts_of(nth)[..1], it, 100.0, 3000..9000));
+    let right = (0..).zip(floods).map(|(nth, it)| (hosts_of(nth)[0].into(), ClassSet::from(it).as_matched()));
+    assert_eq!(network.play(9000).rules_at(9000), right.collect());
+}
+
+#[test]
+fn a_kind_that_has_not_risen_is_still_taken_if_the_total_needs_it() {
+    let mut network = only_a_total(0);
+    network.send(PROMPT, &hosts_of(0)[..1], Class::Udp, 200.0, -3000..9000);
+    network.send(PROMPT, &hosts_of(0)[..1], Class::Syn, 200.0, 3000..9000);
+    (1..9).for_each(|nth| network.send(PROMPT, &hosts_of(nth)[..1], Class::Udp, 25.0, 3000..9000));
+    let rules = network.play(9000).rules_at(3000 + DEADLINE_MS);
+    let passes = |it: &&Stream| rules.get(&it.hosts[0].into()).is_none_or(|rule| !rule.contains(it.class));
+    assert!(network.streams.iter().filter(passes).map(|it| it.kpps).sum::<f64>() <= 300.0, "{rules:?}");
+}
+
+/// One row has a steady 0.6 times the total, through the second collector. Three hosts get each of some floods.
+fn assert_the_busy_row_is_spared(mut network: Network, floods: impl IntoIterator<Item = (f64, i64)>) {
+    network.send(Router { collector: 1, ..PROMPT }, &hosts_of(3), Class::Udp, 180.0, -3000..30_000);
+    for ((kpps, from), nth) in floods.into_iter().cartesian_product(0..3) {
+        network.send(PROMPT, &hosts_of(nth)[..1], Class::Udp, kpps, from..30_000);
+    }
+    let outcome = network.play(30_000);
+    assert!(outcome.targets().iter().all(|it| it.prefix_len() == 32), "the busy row is blocked: {outcome:?}");
+    assert!(outcome.targets().len() >= 2, "{outcome:?}");
+}
+
+#[test]
+fn floods_that_have_grown_slowly_are_picked_before_a_busier_row() {
+    assert_the_busy_row_is_spared(only_a_total(0), (0..20).map(|second| (5.0, 6000 + 1000 * second)));
+}
+
+#[test]
+fn a_flood_that_was_left_open_and_grows_is_picked_before_a_busier_row() {
+    assert_the_busy_row_is_spared(only_a_total(0), [(97.0, 6000), (42.0, 18_000)]);
+}
+
+#[test]
+fn a_busy_row_whose_collector_has_just_returned_is_not_taken_for_a_flood() {
+    assert_the_busy_row_is_spared(Network { down: (15_000..18_000, 0), ..only_a_total(0) }, [(97.0, 18_500)]);
+}
+
+#[test]
+fn a_flood_whose_collector_has_just_returned_is_picked_before_a_busier_row() {
+    let mut network = Network { down: (5000..8000, 0), ..only_a_total(0) };
+    network.send(PROMPT, &hosts_of(3), Class::Udp, 230.0, -3000..14_000);
+    network.send(Router { collector: 1, ..PROMPT }, &hosts_of(0)[..1], Class::Udp, 170.0, 8500..14_000);
+    assert_eq!(network.play(14_000).targets(), [net("10.0.0.1/32")]);
+}
+
+#[test]
+#[should_panic(expected = "the busy row is blocked")]
+fn known_issue_floods_that_were_there_before_their_total_was_watched_are_picked_before_a_busier_row() {
+    assert_the_busy_row_is_spared(
+        only_a_total(0),
+        [(35.0, -3000), (4.0, 6000), (4.0, 10_000), (4.0, 14_000)],
+    );
+}
+
+#[test]
+#[should_panic(expected = "10.0.0.1/32")]
+fn known_issue_a_waiting_pick_lapses_with_a_flood_that_was_smaller_than_its_hosts_service() {
+    let mut network = only_a_total(33_000);
+    network.send(PROMPT, &hosts_of(0)[..1], Class::Udp, 200.0, -3000..36_000);
+    network.send(PROMPT, &hosts_of(0)[..1], Class::Udp, 160.0, 4000..10_000);
+    network.send(PROMPT, &hosts_of(1)[..1], Class::Udp, 160.0, 10_000..36_000);
+    assert_eq!(network.play(36_000).targets(), [net("10.0.1.1/32")]);
+}

@@ -1,7 +1,8 @@
 //! Picks the fewest targets whose rules bring a customer's total under its limit.
 //!
 //! Each row offers one target, which is the narrowest that holds nearly all of its flood. The heaviest are taken until the rest
-//! is under the limit, and those that have not risen come last. Any that can then be narrower without the need for another, is.
+//! is under the limit, and those that have less plainly risen come later. Any that can then be narrower without the need for another, is,
+//! and so is any that can do with fewer kinds of traffic.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,9 +12,9 @@ use ipnet::IpNet;
 use itertools::Itertools;
 
 use crate::SECOND;
-use crate::detector::choice::Traffic;
+use crate::detector::choice::{History, Traffic};
 use crate::detector::proof::seconds;
-use crate::detector::series::{Amount, Share, Slice, units};
+use crate::detector::series::{Amount, Piece, Share, Slice, second_of, slices_of, units};
 
 /// What is left is brought to this part of the limit, so that it is not at the limit by a rounding.
 const AIM: f64 = 0.98;
@@ -31,12 +32,41 @@ const ENOUGH_SAMPLES: f64 = 12.0;
 struct Load {
     during: f64,
     before: f64,
+    /// In the first seconds that are known, which show a rise that was slow or is old.
+    at_first: f64,
+    /// What has come through collectors that were away before the flood.
+    without_past: f64,
     variance: f64,
 }
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Rise {
+    None,
+    Earlier,
+    Unknown,
+    Plain,
+}
+
 impl Load {
+    fn add(&mut self, other: Self) {
+        self.during += other.during;
+        self.before += other.before;
+        self.at_first += other.at_first;
+        self.without_past += other.without_past;
+        self.variance += other.variance;
+    }
+
     fn has_risen(self) -> bool {
         self.during > RISEN * self.before
+    }
+
+    fn rise(self) -> Rise {
+        match self.has_risen() {
+            true if self.during > RISEN * (self.before + self.without_past) => Rise::Plain,
+            true => Rise::Unknown,
+            false if self.during - 2.0 * self.variance.sqrt() > RISEN * self.at_first => Rise::Earlier,
+            false => Rise::None,
+        }
     }
 
     fn samples(self) -> f64 {
@@ -46,7 +76,7 @@ impl Load {
 
 #[derive(Default)]
 pub(super) struct Picks {
-    pub(super) targets: Vec<IpNet>,
+    pub(super) targets: Vec<(IpNet, ClassSet)>,
     /// More samples may well make them others.
     pub(super) is_in_doubt: bool,
 }
@@ -97,9 +127,33 @@ fn discount_luck(loads: Vec<&mut Load>) {
     loads.into_iter().for_each(|it| it.during -= luck * (it.during - mean));
 }
 
+/// A target's loads, by what a rule must match to stop each.
+type Kinds = BTreeMap<ClassSet, Load>;
+
+/// The kinds that have risen at a picked target, and any other without which what is `left` would need more picks. `None` if
+/// too little has risen to tell.
+fn needed(kinds: &Kinds, left: &mut f64) -> Option<ClassSet> {
+    let (mut classes, mut flood) = (ClassSet::NONE, Load::default());
+    for (kind, load) in kinds.iter().filter(|(_, load)| load.rise() > Rise::None) {
+        classes = (classes | *kind).as_matched();
+        flood.add(*load);
+    }
+    (flood.samples() >= ENOUGH_SAMPLES).then(|| {
+        for (kind, load) in kinds {
+            if load.during > 0.0 && !kind.without(classes).is_empty() {
+                match *left <= AIM && *left + load.during > AIM {
+                    true => classes = (classes | *kind).as_matched(),
+                    false => *left += load.during,
+                }
+            }
+        }
+        classes
+    })
+}
+
 /// A rule is never taken back. So a second target is picked only if what is left is too much by so many `deviations`.
 pub(super) fn pick(
-    traffic: &Traffic<'_>,
+    (traffic, history): (&Traffic<'_>, &History),
     span: &Range<Slice>,
     classes: ClassSet,
     (limit, deviations): (Limit, f64),
@@ -109,22 +163,34 @@ pub(super) fn pick(
     // A total that is over in both units is picked for again.
     let unit = usize::from(all.0[1].sum / units(limit)[1] > all.0[0].sum / units(limit)[0]);
     let before = span.start + BEFORE.start..span.start + BEFORE.end;
+    let first = slices_of(second_of(history.arrived_from.max(history.floor)) + 1).start;
+    let first = first..first + before.len() as Slice;
     let [allowed, allowed_before] = [span, &before].map(|it| units(limit)[unit] * seconds(it.end - it.start));
+    let has_no_past = |it: &Piece| history.resumed[usize::from(it.collector)] > before.start;
+    let recent = traffic.pieces.iter().map(|it| (it.host.into(), &it.share, has_no_past(it)));
+    let shares = recent.chain(traffic.past.iter().map(|(to, share)| (*to, *share, false)));
+    let counts = |share: &Share| {
+        !share.tag.is_doubted()
+            && share.tag.needs().without(classes).is_empty()
+            && (share.last >= before.start || share.first() < first.end)
+    };
+
+    let loads = shares.filter(|(_, share, _)| counts(share)).filter_map(|(to, share, has_no_past)| {
+        let during = share.within(span).0[unit];
+        let load = Load {
+            during: during.sum / allowed,
+            before: share.within(&before).0[unit].sum / allowed_before,
+            at_first: share.within(&first).0[unit].sum / allowed_before,
+            without_past: if has_no_past { during.sum / allowed } else { 0.0 },
+            variance: during.squares / (allowed * allowed),
+        };
+        Some((targets_around(to, plan.customers.row_around(to)?, plan), share.tag.needs(), load))
+    });
 
     let mut offers = BTreeMap::<IpNet, Offer>::new();
-    for (to, share) in parts(traffic).filter(|(_, share)| share.tag.needs().without(classes).is_empty()) {
-        let Some(row) = plan.customers.row_around(to).filter(|_| share.last >= before.start) else {
-            continue;
-        };
-        let (targets, during) = (targets_around(to, row, plan), share.within(span).0[unit]);
-        let Some(Offer(loads)) = targets.clone().last().map(|it| offers.entry(it).or_default()) else {
-            continue;
-        };
-        for target in targets {
-            let load = loads.entry(target).or_default();
-            load.during += during.sum / allowed;
-            load.variance += during.squares / (allowed * allowed);
-            load.before += share.within(&before).0[unit].sum / allowed_before;
+    for (targets, _, load) in loads.clone() {
+        if let Some(Offer(own)) = targets.clone().last().map(|it| offers.entry(it).or_default()) {
+            targets.for_each(|target| own.entry(target).or_default().add(load));
         }
     }
 
@@ -135,7 +201,7 @@ pub(super) fn pick(
     }
     let ranked = each.into_iter().filter(|((_, load), _)| load.during > 0.0).sorted_by(
         |((_, one), _), ((_, other), _)| {
-            other.has_risen().cmp(&one.has_risen()).then(other.during.total_cmp(&one.during))
+            other.rise().cmp(&one.rise()).then(other.during.total_cmp(&one.during))
         },
     );
     let (mut left, mut taken) = (all.0[unit].sum / allowed, Vec::new());
@@ -146,7 +212,7 @@ pub(super) fn pick(
             taken.push((target, load, offer));
         }
     }
-    let mut picks = Picks::default();
+    let (mut picks, mut picked) = (Picks::default(), BTreeMap::<IpNet, Kinds>::new());
     for (mut target, mut load, offer) in taken.into_iter().sorted_by_key(|(it, ..)| it.prefix_len()) {
         while let Some((inner, its)) = offer.busiest_in(target, |it| it.during)
             && its.samples() >= ENOUGH_SAMPLES
@@ -155,7 +221,11 @@ pub(super) fn pick(
             (left, target, load) = (left + load.during - its.during, inner, its);
         }
         picks.is_in_doubt |= load.samples() < ENOUGH_SAMPLES;
-        picks.targets.push(target);
+        picked.insert(target, Kinds::new());
     }
+    for (targets, kind, load) in loads {
+        targets.for_each(|it| _ = picked.entry(it).and_modify(|own| own.entry(kind).or_default().add(load)));
+    }
+    picks.targets.extend(picked.iter().map(|(it, kinds)| (*it, needed(kinds, &mut left).unwrap_or(classes))));
     picks
 }

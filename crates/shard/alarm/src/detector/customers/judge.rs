@@ -161,9 +161,15 @@ impl Detector {
             .iter()
             .find(|span| is_over(&rest.traffic, span, (customer.limit, 0.0)))
             .unwrap_or(&spans[1]);
-        let picks = pick(&rest.traffic, span, choice.taken.classes, customer.aim(&flood, span), &self.plan);
+        let picks = pick(
+            (&rest.traffic, &flood.history),
+            span,
+            choice.taken.classes,
+            customer.aim(&flood, span),
+            &self.plan,
+        );
         (!picks.is_in_doubt || !flood.has_time(span)).then(|| {
-            let crossings = self.crossings(customer, &rest.traffic, &choice, &choice.proof, picks.targets);
+            let crossings = self.crossings(customer, &rest.traffic, &choice.proof, picks.targets);
             (choice, crossings)
         })
     }
@@ -184,8 +190,8 @@ impl Detector {
         let later = Some(choice.proof.flood.end..end)
             .filter(|it| it.end - it.start >= SECOND && sum(&rest, it).samples() >= FAIR_SAMPLES);
         std::iter::once(choice.onset..end).chain(later).find(|span| is_over(&rest, span, aim)).map(|span| {
-            let picks = pick(&rest, &span, choice.taken.classes, aim, &self.plan);
-            let crossings = self.crossings(customer, &rest, &choice, crossing, picks.targets);
+            let picks = pick((&rest, &flood.history), &span, choice.taken.classes, aim, &self.plan);
+            let crossings = self.crossings(customer, &rest, crossing, picks.targets);
             (choice, crossings)
         })
     }
@@ -194,14 +200,12 @@ impl Detector {
         &self,
         customer: &Customer,
         traffic: &Traffic<'_>,
-        choice: &Choice,
         proof: &Proof,
-        targets: Vec<IpNet>,
+        targets: Vec<(IpNet, ClassSet)>,
     ) -> Vec<Crossing> {
-        let crossing = |target: IpNet| {
+        let crossing = |(target, own): (IpNet, ClassSet)| {
             let (matched, earlier) = (self.matched_at(target), customer.picks.get(&target));
-            let classes =
-                (choice.taken.classes | earlier.map_or(matched, |it| it.classes | matched)).as_matched();
+            let classes = (own | earlier.map_or(matched, |it| it.classes | matched)).as_matched();
             // What gets past a rule's finer matches is stopped only by matches that replace them.
             let replaced = self.tree.fine.get(&target).and_then(|(ruling, _)| ruling.fingerprint.as_ref());
             let fingerprint =

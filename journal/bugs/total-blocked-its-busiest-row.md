@@ -1,0 +1,15 @@
+# A total blocked its busiest innocent row
+
+**Found by** an independent model-run test of totals.
+
+**How it showed.** One row had a steady 0.6 times the total, and three hosts in other rows were flooded. The steady row was blocked for 9 of 9 customers, if the floods grew slowly, if one that was left open grew, or if the steady row's collector had just restarted.
+
+**Cause.** A target had risen only against the two seconds before the flood, in which a collector that was away counted as zero. Among equals, the heaviest was picked.
+
+**Fix.** Each of the two ranks is split. A rise that rests on a collector with no past comes after a plain one. A target that is well over its first known seconds comes before one that is not.
+
+**Cost.** Heavy floods behind a collector that has just returned come after light ones elsewhere, which can take more rules than the fewest.
+
+**Tests.** `floods_that_have_grown_slowly_are_picked_before_a_busier_row`, `a_flood_that_was_left_open_and_grows_is_picked_before_a_busier_row` and `a_busy_row_whose_collector_has_just_returned_is_not_taken_for_a_flood`, and for the opposite fault `a_flood_whose_collector_has_just_returned_is_picked_before_a_busier_row`.
+
+**Still open.** A total is watched from 0.8 times its limit, for 160 s at most. A flood that has grown by less than half in that time still ranks with the services. So does one whose collector has returned together with theirs. `known_issue_floods_that_were_there_before` shows the first.
