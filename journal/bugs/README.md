@@ -475,6 +475,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 [A minute's marks](../minutes-marks.md) and [the shelf](../shelf.md) have the design.
 
+- [A retired collector takes its unsaved counts with it](retired-collector-takes-its-unsaved-counts.md)
 - [A carved row's history had its neighbours' traffic](carved-rows-history-had-its-neighbours-traffic.md)
 - [Clocks that ran ahead saved later minutes as empty](clocks-ahead-save-empty-minutes.md)
 - [Clocks that were set back made the newest second a 503](clocks-set-back-blank-the-dashboard.md)
