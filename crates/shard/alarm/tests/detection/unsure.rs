@@ -71,6 +71,24 @@ fn uneven_means_inside_their_hosts_matches_add_up_to_no_flood_on_the_subnet() {
     assert_eq!(shard.rules.len(), victims.len(), "{}", shard.story());
 }
 
+/// A fifth of each flood is in records that mix long packets with short ones, and no match by length hits either.
+#[test]
+#[should_panic(expected = "the carpet passes")]
+fn known_issue_a_carpet_whose_means_lie_inside_its_hosts_matches_is_stopped() {
+    let (mut shard, victims) =
+        (Shard::new(vec![row("10.1.0.0/16", [100, 300, 20_000])]), hosts("10.1.2.0/28"));
+    shard.carry(&victims, &voice(), 14.0 * 15.0, 0..27_000);
+    for (nth, victim) in (0..).zip(&victims) {
+        shard.carry(&[*victim], &[udp(1.0, HIGH, 9987, 1100..=1250)], 250.0, ONSET + 1000 * nth..27_000);
+    }
+    blur_lengths(&mut shard, 23_000, 5);
+    shard.play();
+    let unlike = [udp(3.0, HIGH, 9987, 1500..=1500), udp(1.0, HIGH, 9987, 200..=200)];
+    let passing = |target: IpNet| 1.0 - shard.dropped(target, &unlike, 26_000);
+    let kpps = victims.iter().map(|it| 50.0 * passing((*it).into())).sum::<f64>();
+    assert!(kpps * passing("10.1.2.0/24".parse().unwrap()) < 300.0, "the carpet passes{}", shard.story());
+}
+
 #[test]
 fn uneven_means_that_are_over_the_limit_by_themselves_still_widen_their_rule() {
     let mut shard = shard();
