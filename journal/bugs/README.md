@@ -261,6 +261,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A redirect lifted matches whose action an operator had chosen](redirect-lifted-chosen-matches.md)
 - [A small nftables rate limit dropped everything](small-rate-limit-dropped-all.md)
 - [Rules were installed though GoBGP selected no route](no-best-path-was-installed.md)
+- [A full edge took a rule back into its cover before its blackhole](full-edge-took-a-rule-back-before-its-blackhole.md)
 - [A wider redirect takes traffic from an automatic blackhole](redirect-takes-from-a-blackhole.md)
 - [An expired order stayed for another match's flood](expired-order-stayed.md)
 - [An order that ran out left a whole protocol dropped, or a gap beside another match](order-ended-as-a-whole-protocol.md)

@@ -26,6 +26,8 @@ use crate::{Command, Context, Decider, Decision, Floods, Ledger, Rule, quiet};
 
 /// Keeps an entry of the log small.
 const ENLARGED_AT_ONCE: usize = 4096;
+/// A step up takes about five seconds, and this leaves slack for a late export.
+const STEP_UP_MS: i64 = 15_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Allotment {
@@ -123,7 +125,7 @@ pub(crate) fn allot(
         !ledger.is_paused()
             && free_routes.is_none_or(|free| added_routes(cover, inside, context.plan) <= free as usize)
     };
-    let mut groups = group(floods, budget.min(ordinary + large), is_wanted, context);
+    let mut groups = group(floods, budget.min(ordinary + large), is_wanted, |_| false, context);
     groups.sort_by_cached_key(|group| Reverse(group.rank()));
 
     let widened = widenings.iter().filter_map(|decision| match decision {
@@ -167,7 +169,7 @@ pub(crate) fn fit(room_for: usize, context: Context<'_>) -> Vec<Decision> {
     // One that is cut into pieces saves nothing that a cover inside each piece does not, unless it has a rule already.
     let saves =
         |cover: &Permit<'_>, _: &[Claim<'_>]| cover.except.is_empty() || ledger.rule(cover.target).is_some();
-    let groups = group(&[], room_for, saves, context);
+    let groups = group(&[], room_for, saves, |rule| awaits_blackhole(rule, context), context);
     groups.iter().filter_map(|group| group.decide(&BTreeMap::new(), context)).collect()
 }
 
@@ -210,16 +212,18 @@ impl Decider {
     }
 }
 
-/// Puts the automatic rules and `floods` under the smallest covers that leave no more than `places` rules in all.
+/// Puts the automatic rules and `floods` under the smallest covers that leave no more than `places` rules in all. A rule that
+/// `stays_apart` shares none.
 fn group<'a>(
     floods: &[&'a Flood],
     places: usize,
     is_wanted: impl Fn(&Permit<'_>, &[Claim<'_>]) -> bool,
+    stays_apart: impl Fn(&Rule) -> bool,
     Context { ledger, plan, now, .. }: Context<'a>,
 ) -> Vec<Group<'a>> {
     let rules = ledger.rules().filter(|rule| rule.is_automatic()).map(|rule| Claim::Rule(rule));
-    let (apart, mut claims): (Vec<_>, Vec<_>) =
-        rules.partition(|claim| claim.rule().is_some_and(|rule| needs_own_rule(rule, plan)));
+    let (apart, mut claims): (Vec<_>, Vec<_>) = rules
+        .partition(|claim| claim.rule().is_some_and(|rule| needs_own_rule(rule, plan) || stays_apart(rule)));
     claims.extend(floods.iter().map(|flood| Claim::Flood(flood)));
     claims.sort_by_cached_key(|claim| (plan.customers.covering(claim.target()), claim.target()));
     let targets: Vec<_> = claims.iter().map(|claim| claim.target()).collect();
@@ -260,6 +264,17 @@ fn needs_own_rule(rule: &Rule, plan: &Plan) -> bool {
         && customers
             .covering(rule.target())
             .is_some_and(|row| customers.row(row).escalation.blackhole.size().is_some())
+}
+
+/// Whether a rule has only just left its cover for a flood of a blackhole's size. If the cover took it back before its step up,
+/// the next proof would start it again.
+fn awaits_blackhole(rule: &Rule, Context { ledger, plan, now, .. }: Context<'_>) -> bool {
+    let size =
+        || plan.customers.row_around(rule.target())?.escalation.within(ledger.abilities()).blackhole.size();
+    let mut wider = std::iter::successors(rule.target().supernet(), IpNet::supernet);
+    now.ms_since(rule.acknowledged_at) < STEP_UP_MS
+        && size().is_some_and(|size| size.load(rule.measured()) >= 1.0)
+        && wider.any(|it| ledger.rule(it).is_some_and(|it| ledger.is_cover(it)))
 }
 
 /// The covers that adjacent `targets` may share, the smallest first, each with the place of its pair's first target.

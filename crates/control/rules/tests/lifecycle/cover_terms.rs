@@ -66,6 +66,23 @@ fn a_flood_of_a_blackholes_size_inside_a_cover_gets_its_own_rule() {
 }
 
 #[test]
+fn a_full_edge_takes_such_a_rule_back_into_its_cover_only_if_it_does_not_step_up() {
+    for (dropped, steps) in [(6 * LIMIT, Some(Mitigation::Blackhole)), (2 * LIMIT, None)] {
+        let mut rig =
+            around_a_row(9, |outer, _| outer.escalation.blackhole = Threshold::Above(limit(5 * LIMIT)));
+        let (host, full) = ("10.0.0.5/32", Second { room_for: Some(1), ..hiding(dropped) });
+        rig.hear(Crossing {
+            traffic: vec![(Class::Ntp, packets(6 * LIMIT))],
+            ..rig.crossing(host, Class::Ntp)
+        });
+        rig.pass(3, &full);
+        assert_eq!(rig.targets(), [COVER, host]);
+        rig.pass(15, &full);
+        assert_eq!(rig.ledger.rule(net(host)).map(|it| it.filter.step()), steps);
+    }
+}
+
+#[test]
 fn a_flood_in_an_inner_row_has_its_own_rule_if_there_is_room_and_rests_on_the_cover_if_not() {
     for (budget, targets) in [(9, &[COVER, IN_INNER_ROW][..]), (1, &[COVER])] {
         let mut rig = around_a_row(budget, |_, _| {});
