@@ -174,6 +174,13 @@ impl Share {
         Self { slack: self.slack, margin: self.margin, caution: self.caution, thin: self.thin, ..plain }
     }
 
+    /// Its part from a slice on, if that slice cuts it in two and some of it has surely passed since.
+    pub(super) fn cut_at(&self, from: Slice) -> Option<Self> {
+        let length = u16::try_from(self.last - from).ok().filter(|length| *length < self.length)?;
+        let part = Self { length, ..self.with(self.within(&(from..self.last + 1))) };
+        (part.interval().end - Slice::from(self.slack) > from).then_some(part)
+    }
+
     /// The same traffic as the test of chance takes it.
     pub(super) fn without_caution(&self) -> Self {
         let ([early, late], Range { start, end }) = (self.caution.map(u16::from), self.interval());

@@ -133,6 +133,42 @@ fn a_flood_that_had_to_wait_gets_the_same_rules_and_one_that_grows_gets_more() {
     assert_eq!(outcome.targets(), rows([0, 1, 8]));
 }
 
+/// A reload in the fifth second gives a customer a total of 300, lowers it to that, or moves its third row under it.
+fn reloads() -> [Network; 3] {
+    let Network { row, other_rows, .. } = customer(300);
+    let mut networks = [customer(300), customer(310), customer(300)];
+    let [set, _, joined] = &mut networks;
+    for row in set.other_rows.iter_mut().chain([&mut set.row]) {
+        row.limits.change_extras(|it| it.total = None);
+    }
+    joined.other_rows[1] = crate::rig::row("10.0.2.0/24", [300, 600, 600]);
+    let reload = Some((5, [vec![row], other_rows].concat()));
+    networks.map(|it| Network { reload: reload.clone(), ..it })
+}
+
+const LONG_FLOWS: Router = Router { cache: Cache::Long, ..PROMPT };
+
+#[test]
+fn long_flows_that_span_a_reload_count_towards_the_new_total() {
+    for mut network in reloads() {
+        for (nth, kpps) in [(1, 200.0), (2, 250.0)] {
+            network.send(LONG_FLOWS, &hosts_of(nth)[..1], Class::Udp, kpps, 2000..20_000);
+        }
+        let outcome = network.play(20_000 + DEADLINE_MS);
+        assert_eq!(outcome.targets(), [net("10.0.2.1/32")], "{outcome:?}");
+    }
+}
+
+#[test]
+fn what_long_flows_carried_before_a_reload_counts_towards_no_new_total() {
+    for mut network in reloads() {
+        network.send(LONG_FLOWS, &hosts_of(1)[..1], Class::Udp, 250.0, 0..4900);
+        network.send(LONG_FLOWS, &hosts_of(2)[..1], Class::Udp, 250.0, 0..6500);
+        network.streams[0].router.lag_ms = 1600;
+        assert_eq!(network.play(12_000).targets(), []);
+    }
+}
+
 #[test]
 fn a_customer_of_fifty_thousand_scattered_rows_is_judged_in_time() {
     let (mut network, hosts) = (customer(20_000), addresses("10.1.0.1", 50_000, 4));

@@ -33,6 +33,8 @@ pub(crate) enum Cache {
     Scanned(i64),
     /// Each host has so many flows, and each is exported at its own moment of the second.
     Staggered(i64),
+    /// Each host has one flow, which is exported once, as its stream ends.
+    Long,
 }
 
 pub(crate) const PROMPT: Router = Router { rate: RATE, lag_ms: 0, collector: 0, cache: Cache::None };
@@ -68,8 +70,11 @@ impl Stream {
                 Cache::None => (n, ms),
                 Cache::Scanned(phase) => (n % hosts, phase),
                 Cache::Staggered(flows) => (n % (hosts * flows), n % (hosts * flows) * 618),
+                Cache::Long => (n % hosts, ms),
             };
-            let (at, arrival) = (START.plus_ms(ms), ms + (phase - ms).rem_euclid(1000) + self.router.lag_ms);
+            let is_long = matches!(self.router.cache, Cache::Long);
+            let export = if is_long { self.during.end } else { ms + (phase - ms).rem_euclid(1000) };
+            let (at, arrival) = (START.plus_ms(ms), export + self.router.lag_ms);
             let empty = Sample { rate: self.router.rate, packets: 0, ..sample(host, self.class, at) };
             let record = records.entry((arrival, flow)).or_insert(empty);
             (record.end, record.packets, record.bytes) = (at, record.packets + 1, 500 * (record.packets + 1));
@@ -97,6 +102,8 @@ pub(crate) struct Network {
     pub(crate) shards: ShardId,
     /// The second at which the whole row moves to the last shard, and a later one at which the plan changes again.
     pub(crate) moves_at: Option<[Epoch; 2]>,
+    /// The second from which other rows are in force, and those rows.
+    pub(crate) reload: Option<(Epoch, Vec<Row>)>,
     pub(crate) never_block: Vec<IpNet>,
     /// Those that are in force from the start.
     pub(crate) rules: BTreeMap<IpNet, ClassSet>,
@@ -143,6 +150,7 @@ impl Network {
             other_rows: Vec::new(),
             shards: 1,
             moves_at: None,
+            reload: None,
             never_block,
             rules,
             streams,
@@ -191,6 +199,10 @@ impl Network {
             (plan.version, plan.from) = (plan.version + 1, START.epoch() + second);
             plan.move_rows([Place::whole(self.row.prefix, self.shards - 1)]);
             plans.push(Arc::new(plan.clone()));
+        }
+        if let Some((second, rows)) = self.reload.clone() {
+            let (version, from) = (plan.version + 1, START.epoch() + second);
+            plans.push(Arc::new(Plan { version, from, customers: rows.into(), ..plan }));
         }
         plans
     }

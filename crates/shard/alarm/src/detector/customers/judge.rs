@@ -11,7 +11,7 @@ use itertools::Itertools;
 
 use super::Customer;
 use super::fewest::{parts, pick};
-use super::traffic::{Part, shares_of};
+use super::traffic::{Part, Tails, shares_of};
 use crate::detector::Detector;
 use crate::detector::choice::{Choice, Decision, Flood, Ground, Traffic, choose};
 use crate::detector::proof::{Proof, Verdict, prove, seconds};
@@ -56,7 +56,8 @@ impl Detector {
         customer.picks.retain(|_, pick| !self.has_answered(pick));
         self.repeat_picks(customer, found);
         self.hold_if_back(customer, found);
-        let Look { traffic, verdict } = self.look_at_customer(customer, Part::Unproved);
+        let tails = self.tails(customer, Part::Unproved);
+        let Look { traffic, verdict } = self.look_at_customer(customer, Part::Unproved, &tails);
         let work = ROW * customer.rows.len() + traffic.pieces.len() + traffic.past.len();
         customer.due = now.plus_ms(((work / SHARES_PER_MS) as i64).clamp(PAUSE_MS[0], PAUSE_MS[1]));
         if verdict.highest >= WARM_LOAD {
@@ -94,14 +95,15 @@ impl Detector {
         customer.turn.take_if(|_| at <= self.now).is_some()
     }
 
-    fn floor_of(&self, customer: &Customer) -> Slice {
+    pub(super) fn floor_of(&self, customer: &Customer) -> Slice {
         customer.floor.max(self.sifted_from).max(self.slice(self.now) - HORIZON)
     }
 
     /// It reads the older traffic only if the recent may have crossed the limit.
-    fn look_at_customer(&self, customer: &Customer, part: Part) -> Look<'_> {
+    fn look_at_customer<'a>(&'a self, customer: &Customer, part: Part, tails: &'a Tails) -> Look<'a> {
         let look_from = |from: Slice| {
-            let traffic = self.customer_traffic(customer, part, from);
+            let mut traffic = self.customer_traffic(customer, part, from);
+            tails.add_to(&mut traffic, from);
             Look { verdict: prove(&shares_of(&traffic), from, &customer.limits(), ClassSet::NONE), traffic }
         };
         let (floor, first) = (self.floor_of(customer), self.first_recent(customer));
@@ -289,7 +291,8 @@ impl Detector {
         if customer.picks.is_empty() || self.now < customer.repeat.0 {
             return;
         }
-        let Look { traffic, verdict } = self.look_at_customer(customer, Part::WithPicks);
+        let tails = self.tails(customer, Part::WithPicks);
+        let Look { traffic, verdict } = self.look_at_customer(customer, Part::WithPicks, &tails);
         let flood = verdict.proof.map(|proof| self.flood_of(customer, traffic, proof.flood.start));
         if let Some(rest) = flood.and_then(|flood| flood.arrived_rest()) {
             self.measure((&mut customer.picks, &mut customer.peaks), &rest.traffic, &rest.proof);

@@ -8,7 +8,7 @@ use super::Customer;
 use crate::detector::Detector;
 use crate::detector::aside::Aside;
 use crate::detector::choice::Traffic;
-use crate::detector::series::{Condensed, Share, Slice};
+use crate::detector::series::{Condensed, Piece, Share, Slice};
 use crate::detector::track::Test;
 
 /// Which traffic is meant. None has what goes to never-block ranges.
@@ -22,6 +22,20 @@ pub(super) enum Part {
     Unruled,
     /// That, and what the total's own rules match.
     WithOwnRules,
+}
+
+/// The later parts of the flows that span their rows' floors. A total's rows may each have another floor, so no span can cut them.
+#[derive(Default)]
+pub(super) struct Tails {
+    pieces: Vec<Piece>,
+    past: Vec<(IpNet, Share)>,
+}
+
+impl Tails {
+    pub(super) fn add_to<'a>(&'a self, traffic: &mut Traffic<'a>, from: Slice) {
+        traffic.pieces.extend(self.pieces.iter().filter(|piece| piece.share.last >= from));
+        traffic.past.extend(self.past.iter().filter(|(_, it)| it.last >= from).map(|(to, it)| (*to, it)));
+    }
 }
 
 pub(super) fn shares_of(traffic: &Traffic<'_>) -> Vec<Share> {
@@ -43,13 +57,20 @@ impl Detector {
         nodes.flat_map(|node| node.log.recent()).map(|piece| piece.share.first()).min()
     }
 
+    /// The logged rows whose traffic counts, each with its floor if that is later than the whole customer's.
+    fn counted_rows<'a>(&'a self, customer: &Customer) -> impl Iterator<Item = (&'a Row, Option<Slice>)> {
+        let spared: Aside = self.tree.spared.iter().map(|(range, all)| (*range, *all)).collect();
+        let common = self.floor_of(customer);
+        let rows = self.logged_rows(customer).filter(move |row| spared.around(row.prefix).next().is_none());
+        rows.map(move |row| (row, self.customers.floors.get(&row.prefix).copied().filter(|it| *it > common)))
+    }
+
+    /// As evidence, it lacks its [`Tails`].
     pub(super) fn customer_traffic(&self, customer: &Customer, part: Part, from: Slice) -> Traffic<'_> {
         let (mut traffic, is_evidence) =
             (Traffic::default(), matches!(part, Part::Unproved | Part::WithPicks));
-        let spared: Aside = self.tree.spared.iter().map(|(range, all)| (*range, *all)).collect();
-        for row in self.logged_rows(customer).filter(|row| spared.around(row.prefix).next().is_none()) {
-            let floor = self.customers.floors.get(&row.prefix).filter(|_| is_evidence);
-            let counts = |share: &Share| floor.is_none_or(|floor| share.first() >= *floor);
+        for (row, floor) in self.counted_rows(customer) {
+            let counts = |share: &Share| !is_evidence || floor.is_none_or(|floor| share.first() >= floor);
             self.tree.all_but(
                 &self.aside_in(row, customer, part),
                 (row.prefix, row, Test::Chosen),
@@ -59,6 +80,21 @@ impl Detector {
             );
         }
         traffic
+    }
+
+    pub(super) fn tails(&self, customer: &Customer, part: Part) -> Tails {
+        let mut tails = Tails::default();
+        let rows = (!self.customers.floors.is_empty()).then(|| self.counted_rows(customer));
+        for (row, floor) in rows.into_iter().flatten().filter_map(|(row, floor)| Some((row, floor?))) {
+            self.tree.all_but(
+                &self.aside_in(row, customer, part),
+                (row.prefix, row, Test::Chosen),
+                floor..Slice::MAX,
+                |piece| tails.pieces.extend(piece.share.cut_at(floor).map(|share| Piece { share, ..*piece })),
+                |to, share| tails.past.extend(share.cut_at(floor).map(|share| (to, share))),
+            );
+        }
+        tails
     }
 
     fn aside_in(&self, row: &Row, customer: &Customer, part: Part) -> Aside {
