@@ -222,6 +222,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A cover could end over an inner row's flood that was partly hidden](inner-rows-flood-in-two-parts.md)
 - [A cover of subnets ended late after their limit was raised](cover-outlasted-a-raised-subnet-limit.md)
 - [A flood at 16 times a total got no reserved place](large-total-got-no-reserved-place.md)
+- [A host's rule ends while its drops keep the customer's total under its limit](rule-ends-while-its-total-is-flooded.md)
 - [A lower budget during a pause unblocked floods](lower-budget-in-a-pause.md)
 - [`alert_only` left a flood's matches beside an order](alert-only-left-matches-beside-an-order.md)
 - [An order by consent erased a forced one](consented-order-erased-a-forced-one.md)
@@ -665,6 +666,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A sync that was overtaken never started again](overtaken-sync-never-started-again.md)
 - [A note made `sync` drop a limit](a-note-made-sync-drop-a-limit.md)
 - [`customer remove` of one row removed the customer's total](removed-row-took-the-total.md)
+- [A changed total ignored the long flows that spanned the change](changed-total-ignored-long-flows.md)
 - [An older copy undid a large sync](older-copy-passed-after-a-large-sync.md)
 - [A `hold` of `1,800` was refused](hold-refused-as-a-spreadsheet-writes-it.md)
 - [A spreadsheet's list was misread and not refused](spreadsheets-list-misread.md)

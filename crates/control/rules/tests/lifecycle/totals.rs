@@ -215,3 +215,13 @@ fn known_issue_a_slow_commit_gives_a_total_no_more_rules_than_it_needs() {
     rig.lead();
     assert_eq!(rig.targets(), HOSTS[..3]);
 }
+
+#[test]
+#[should_panic(expected = "the rule has ended")]
+fn known_issue_a_hosts_own_rule_stays_while_its_drops_would_put_the_total_over() {
+    let mut rig = Rig::new();
+    set_total(&mut rig, Some(2000));
+    rig.flood(VICTIM, Class::Udp);
+    rig.left_of_total = Some(1500);
+    assert_held(&mut rig, &Second::quiet().dropped([Some(400), Some(400)]));
+}

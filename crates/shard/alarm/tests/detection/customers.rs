@@ -293,6 +293,33 @@ fn only_a_total(blocks_from: i64) -> Network {
     network
 }
 
+#[test]
+fn carpets_of_different_kinds_each_get_their_own_kind() {
+    let mut network = only_a_total(0);
+    network.send(PROMPT, &hosts_of(3), Class::Icmp, 230.0, -3000..9000);
+    let floods = [Class::Ntp, Class::Tcp, Class::Udp];
+    (0..).zip(floods).for_each(|(nth, it)| network.send(PROMPT, &hosts_of(nth), it, 150.0, 3000..9000));
+    let right = rows(0..3).into_iter().zip(floods.map(|it| ClassSet::from(it).as_matched()));
+    assert_eq!(network.play(9000).rules_at(9000), right.collect());
+}
+
+#[test]
+fn a_carpet_of_three_kinds_on_every_row_gets_all_three_and_no_more_rules_than_one_of_one_kind() {
+    let kinds = [Class::Syn, Class::Udp, Class::Icmp];
+    let all = kinds.into_iter().fold(ClassSet::NONE, |all, it| all | it.into()).as_matched();
+    for (total, seed) in itertools::iproduct!([100, 300, 1000], 0..8) {
+        let mut network = customer(total);
+        for (nth, (part, class)) in itertools::iproduct!(0..16, (0..).zip(kinds)) {
+            for (at, host) in at_random(nth, total as f64 / 24.0, 2000..6000, 3 * seed + part) {
+                network.send(PROMPT, &[host], class, f64::from(RATE), at..at + 1);
+            }
+        }
+        let rules = network.play(6000).rules_at(2000 + DEADLINE_MS);
+        let whole = rules.values().filter(|it| **it == all).count();
+        assert!(whole >= 7 && rules.len() <= 10, "{total} {seed}: {rules:?}");
+    }
+}
+
 /// A busy host is flooded. The flood then fades in steps of so many milliseconds, and moves to a host in another row, where it
 /// lifts the total just over its limit.
 fn blocked_for_a_moved_flood(blocks_from: i64, step_ms: i64) -> Vec<IpNet> {

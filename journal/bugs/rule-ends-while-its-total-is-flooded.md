@@ -1,0 +1,15 @@
+# A host's rule ends while its drops keep the customer's total under its limit
+
+This bug is open.
+
+**Found by** an independent, model-run test of customers' totals.
+
+**How it showed.** Two hosts got 2.8 times their own limit, and then sagged to 0.8 times it, which was still 1.67 times their customer's total. After 60 s both rules ended (8 of 8). The total then picked the same hosts, with whole `udp` in place of their matches. Meanwhile the flood passed for 0.1 s where drops were exported, for 0.75 s where they were not, and for a whole timeout behind a flow cache.
+
+**Cause.** Only a rule that was picked for a total is judged with that total. Nothing asks whether the total would be over once another of the customer's rules has gone.
+
+**What was tried.** Every automatic rule of the customer was judged with the total. That held the host's rule, but two tests of the opposite fault failed. A host whose flood had ended stayed blocked for as long as other hosts' floods held the total over. And a silent router that had carried none of a host's flood held its rule.
+
+A narrower form would hold a rule only if its own traffic lifts the rest over the total. It was not built. A total's picks may leave 0.98 times the limit, so a host's usual traffic would then hold its rule for all of an attack on others. The gap comes once and closes by itself, so it is the lesser fault. A fix must tell whether what a rule stops is still its flood, and the total's home must read a customer that has no picks.
+
+**Tests.** `known_issue_a_hosts_own_rule_stays_while_its_drops_would_put_the_total_over` and `matches/rule_ends_while_its_total_is_flooded` are expected to fail.
