@@ -8,6 +8,6 @@
 
 **Fix.** Such a record is cut at that moment, and its later part counts. Each row is cut at its own moment, so this also holds for a row that joins a customer with a total.
 
-**Cost.** For 160 s after such a change, the changed rows' logs are read twice whenever their customer is judged.
+**Cost.** For 160 s after such a change, the changed rows' logs are read twice whenever their customer is judged. Traffic before the change is still unknown, so a total that is set in mid-flood picks the heaviest rows, and may take a busy innocent one. That now happens behind flow caches as soon as it does behind prompt routers.
 
 **Tests.** `long_flows_that_span_a_reload_count_towards_the_new_total`, and for the opposite fault `what_long_flows_carried_before_a_reload_counts_towards_no_new_total`.
