@@ -8,6 +8,8 @@
 
 **Fix.** Each of the two ranks is split. A rise that rests on a collector with no past comes after a plain one. A target that is well over its first known seconds comes before one that is not.
 
+At first any rise counted as plain. An independent model-run test then had 19 small innocent targets of six customers blocked, which had risen by chance and came before the one flood behind a returned collector. So both rises must now pass three deviations, as `small_rows_that_rise_by_chance` tests.
+
 **Cost.** Heavy floods behind a collector that has just returned come after light ones elsewhere, which can take more rules than the fewest.
 
 **Tests.** `floods_that_have_grown_slowly_are_picked_before_a_busier_row`, `a_flood_that_was_left_open_and_grows_is_picked_before_a_busier_row` and `a_busy_row_whose_collector_has_just_returned_is_not_taken_for_a_flood`, and for the opposite fault `a_flood_whose_collector_has_just_returned_is_picked_before_a_busier_row`.

@@ -449,3 +449,23 @@ fn known_issue_a_waiting_pick_lapses_with_a_flood_that_was_smaller_than_its_host
     network.send(PROMPT, &hosts_of(1)[..1], Class::Udp, 160.0, 10_000..36_000);
     assert_eq!(network.play(36_000).targets(), [net("10.0.1.1/32")]);
 }
+
+#[test]
+fn small_rows_that_rise_by_chance_are_not_picked_before_a_flood_whose_collector_has_just_returned() {
+    let mut network = Network { down: (5000..8000, 0), ..only_a_total(0) };
+    network.send(PROMPT, &hosts_of(1), Class::Udp, 170.0, -3000..14_000);
+    (2..14).for_each(|nth| network.send(PROMPT, &hosts_of(nth)[..1], Class::Udp, 5.0, 8500..9100));
+    network.send(Router { collector: 1, ..PROMPT }, &hosts_of(0)[..1], Class::Udp, 250.0, 8500..14_000);
+    assert_eq!(network.play(14_000).targets(), [net("10.0.0.1/32")]);
+}
+
+#[test]
+fn waiting_picks_that_fade_together_stand_while_the_total_needs_them() {
+    let mut network = only_a_total(30_000);
+    network.send(PROMPT, &hosts_of(3), Class::Udp, 165.0, -3000..34_000);
+    for (nth, (kpps, end)) in (0..3).cartesian_product([(65.0, 7000), (55.0, 10_000), (80.0, 34_000)]) {
+        network.send(PROMPT, &hosts_of(nth)[..1], Class::Udp, kpps, 4000..end);
+    }
+    let blocked = network.play(34_000).targets();
+    assert!(blocked.len() == 2 && blocked.iter().all(|it| it.prefix_len() == 32), "{blocked:?}");
+}

@@ -43,7 +43,8 @@ struct Load {
 enum Rise {
     None,
     Earlier,
-    Unknown,
+    /// It may be chance, or a collector's return.
+    InDoubt,
     Plain,
 }
 
@@ -61,10 +62,11 @@ impl Load {
     }
 
     fn rise(self) -> Rise {
+        let at_least = self.during - 3.0 * self.variance.sqrt();
         match self.has_risen() {
-            true if self.during > RISEN * (self.before + self.without_past) => Rise::Plain,
-            true => Rise::Unknown,
-            false if self.during - 2.0 * self.variance.sqrt() > RISEN * self.at_first => Rise::Earlier,
+            true if at_least > RISEN * (self.before + self.without_past) => Rise::Plain,
+            true => Rise::InDoubt,
+            false if at_least > RISEN * self.at_first => Rise::Earlier,
             false => Rise::None,
         }
     }
@@ -199,9 +201,12 @@ pub(super) fn pick(
     if deviations == 0.0 {
         discount_luck(each.iter_mut().map(|((_, load), _)| load).filter(|it| it.has_risen()).collect());
     }
+    // Chance alone is no reason to pass over a heavy rise for lighter ones.
+    let has_returned = each.iter().any(|((_, load), _)| load.without_past > 0.0);
+    let rank = |load: &Load| load.rise().min(if has_returned { Rise::Plain } else { Rise::InDoubt });
     let ranked = each.into_iter().filter(|((_, load), _)| load.during > 0.0).sorted_by(
         |((_, one), _), ((_, other), _)| {
-            other.rise().cmp(&one.rise()).then(other.during.total_cmp(&one.during))
+            rank(other).cmp(&rank(one)).then(other.during.total_cmp(&one.during))
         },
     );
     let (mut left, mut taken) = (all.0[unit].sum / allowed, Vec::new());

@@ -244,7 +244,7 @@ impl Detector {
     }
 
     /// Has the crossings that are new rest on a proof, and so those whose targets still have a part in its flood. They have if they
-    /// keep half of their peak in the picked classes, or if the other picks would leave the total over its limit.
+    /// keep half of their peak in the picked classes, or if the picks that stay would leave the total over its limit.
     fn measure(
         &self,
         (crossings, peaks): (&mut BTreeMap<IpNet, Crossing>, &mut BTreeMap<IpNet, f64>),
@@ -268,18 +268,22 @@ impl Detector {
             limit.limit.load(own.iter().filter(|(class, _)| classes.contains(*class)).map(|it| it.1).sum())
         };
         let mut sums = BTreeMap::from_iter(sums.into_iter().map(|(to, own)| (to, own.iter().collect_vec())));
-        let picked = sums.iter().map(|(target, own)| load(crossings[target].classes, own));
-        let left = limit.limit.load(sum(traffic, second).volume()) - picked.sum::<f64>();
+        let loads = sums.iter().map(|(target, own)| (*target, load(crossings[target].classes, own)));
+        let loads = loads.sorted_by(|one, other| one.1.total_cmp(&other.1)).collect_vec();
+        let mut left =
+            limit.limit.load(sum(traffic, second).volume()) - loads.iter().map(|it| it.1).sum::<f64>();
         peaks.retain(|target, _| crossings.contains_key(target));
-        for (target, crossing) in crossings {
-            let peak = peaks.entry(*target).or_default();
+        for (target, own) in loads {
+            let (crossing, peak) = (&crossings[&target], peaks.entry(target).or_default());
             *peak = peak.max(load(crossing.classes, &crossing.traffic));
-            let goes_on = |own: &Vec<_>| {
-                let is = load(crossing.classes, own);
-                2.0 * is >= *peak || (left < 1.0 && left + is >= 1.0)
-            };
+            if 2.0 * own < *peak && (left >= 1.0 || left + own < 1.0) {
+                left += own;
+                sums.remove(&target);
+            }
+        }
+        for (target, crossing) in crossings {
             let is_new = crossing.traffic.is_empty() && crossing.arrived_at == self.now;
-            if let Some(own) = sums.remove(target).filter(goes_on).or(is_new.then(Vec::new)) {
+            if let Some(own) = sums.remove(target).or(is_new.then(Vec::new)) {
                 (crossing.traffic, crossing.limit, crossing.plan) = (own, *limit, self.plan.version);
                 (crossing.span_end, crossing.arrived_at) = (span_end, arrived_at);
             }
