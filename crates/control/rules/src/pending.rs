@@ -371,6 +371,7 @@ impl Pending {
         let floods =
             in_turn(&self.floods, &mut self.decided, if is_whole { usize::MAX } else { DECISIONS_AT_ONCE });
         let (mut decisions, starts, alerts) = sort(floods.into_iter(), context);
+        let starts = within_room(starts, context);
         let mut allotment = Allotment::default();
         if starts.iter().all(|flood| has_room(flood, starts.len() - 1, context)) {
             decisions.extend(starts.iter().filter_map(|flood| budget::start(flood, context)));
@@ -442,6 +443,19 @@ pub(crate) fn is_crowded_out(flood: &Flood, context: Context<'_>) -> bool {
 
 pub(crate) fn has_room(flood: &Flood, taken: usize, context: Context<'_>) -> bool {
     context.ledger.rules().len() + taken < budget::places(&context.plan.policy, flood.is_large())
+}
+
+/// Leaves out the floods that a cover already stops, as far as the others leave no place for them. To share the budget out would
+/// only put them under that cover again, and again after each commit.
+fn within_room<'a>(starts: Vec<&'a Flood>, context: Context<'_>) -> Vec<&'a Flood> {
+    let (stopped, mut starts): (Vec<_>, Vec<_>) = starts.into_iter().partition(|flood| {
+        let cover = context.ledger.stopping(flood.target(), context.plan);
+        cover.is_some() && matches!(judge_beside(flood, cover, context), Verdict::Nothing)
+    });
+    for flood in stopped.into_iter().sorted_by_key(|flood| flood.is_large()) {
+        starts.extend(has_room(flood, starts.len(), context).then_some(flood));
+    }
+    starts
 }
 
 /// The widenings that floods call for, the floods that need a new rule, and those that get an alert.

@@ -83,6 +83,17 @@ fn a_full_edge_takes_such_a_rule_back_into_its_cover_only_if_it_does_not_step_up
 }
 
 #[test]
+fn of_two_such_floods_one_takes_the_last_place_and_the_cover_is_left_as_it_is() {
+    let mut rig = around_a_row(2, |outer, _| outer.escalation.blackhole = Threshold::Above(limit(5 * LIMIT)));
+    let (version, traffic) = (rig.rule(COVER).version, vec![(Class::Ntp, packets(6 * LIMIT))]);
+    let proof = |host| Crossing { traffic: traffic.clone(), ..rig.crossing(host, Class::Ntp) };
+    let proofs = ["10.0.0.5/32", "10.0.0.205/32"].map(proof);
+    rig.hear_together(rig.ledger.version(), proofs.into());
+    rig.pass(2, &hiding(6 * LIMIT));
+    assert_eq!((rig.targets().len(), rig.rule(COVER).version), (2, version));
+}
+
+#[test]
 fn a_flood_in_an_inner_row_has_its_own_rule_if_there_is_room_and_rests_on_the_cover_if_not() {
     for (budget, targets) in [(9, &[COVER, IN_INNER_ROW][..]), (1, &[COVER])] {
         let mut rig = around_a_row(budget, |_, _| {});
