@@ -16,6 +16,8 @@
 
 The seeded tests were run once with 6,000 seeds each. That showed a second sync of one list bringing back a wider row that the first had not, so rows now return narrowest first.
 
+At first an empty row with another customer's inside it left an ordinary comment. An independent, model-run test found that it then returned inside a later, wider row, and hid that row's limits. It now has a comment of its own too, as `an_empty_row_that_had_another_inside_it` shows.
+
 ## Pieces from 0.6.0
 
 No fix is possible for these. 0.6.0 marked no piece, so two histories leave the same rows and comments. In one, a short list split a /22 into four /24s, which are owed one limit together. In the other, an operator wrote four /24s with the /22's cells, to give each that limit, and a short list made a comment of the /22. Joining them there gets traffic at a quarter of each limit blocked. So they stay, as `unmarked_rows_that_fill_a_lost_one_stay_as_they_are` asserts, and the manual says how to join them.

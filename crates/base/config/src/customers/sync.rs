@@ -137,7 +137,7 @@ impl Rows {
             match (key.prefix(), mark) {
                 (None, _) => _ = with_defaults.insert(row.customer),
                 (Some(prefix), None) => _ = live.insert(prefix, row),
-                (Some(prefix), Some(Mark::Empty)) => empties.push((prefix, row)),
+                (Some(prefix), Some(Mark::Empty | Mark::EmptyAround)) => empties.push((prefix, row)),
                 (Some(prefix), Some(Mark::Lost)) => unlisted.entry(prefix).or_default().push(row),
                 (Some(prefix), Some(Mark::Piece)) => piece_marks.push((prefix, row)),
                 (_, Some(Mark::Replaced)) => {}
@@ -373,15 +373,15 @@ impl<'a> Changes<'a> {
         }
         // Even an empty row says something inside one with settings, or if it leaves pieces: its limits are for all of them.
         let is_split = || inside(&owners.by_prefix, prefix).any(|(_, owner)| *owner == row.customer);
-        let has_holes = || file.holes(prefix, &row.customer).next().is_some();
         let has_written = file.has_written(&row.customer, prefix);
-        let comment = (!is_piece && (has_written || is_split() || has_holes()))
-            .then(|| Mark::Lost.put_on(&row.record, &file.header));
+        let comment =
+            (!is_piece && (has_written || is_split())).then(|| Mark::Lost.put_on(&row.record, &file.header));
         if comment.is_some() {
             self.count("rows that a customer loses stay in the customer file as comments, with their settings and notes");
         }
         let may_return = !is_piece && prefix.prefix_len() < prefix.max_prefix_len();
-        let comment = comment.or_else(|| may_return.then(|| Mark::Empty.put_on(&row.record, &file.header)));
+        let mark = || file.holes(prefix, &row.customer).next().map_or(Mark::Empty, |_| Mark::EmptyAround);
+        let comment = comment.or_else(|| may_return.then(|| mark().put_on(&row.record, &file.header)));
         // An empty row that a list made by mistake must not split the row that it was cut from.
         let has_own = |owner: &str| {
             file.has_settings(owner, prefix)

@@ -14,6 +14,8 @@ pub(super) enum Mark {
     Lost,
     /// One that had no cells, nor any around it. It keeps the prefix whole if that comes back in pieces.
     Empty,
+    /// The same for one that had another customer's row inside it, and so may return around such rows.
+    EmptyAround,
     /// One that its customer has had again since. It never returns.
     Replaced,
     /// The row in force on this prefix is not the operator's: a sync cut it from a wider one.
@@ -26,6 +28,7 @@ impl Mark {
         match self {
             Self::Lost => "",
             Self::Empty => "(empty)",
+            Self::EmptyAround => "(around)",
             Self::Replaced => "(replaced)",
             Self::Piece => "(piece)",
         }
@@ -33,7 +36,7 @@ impl Mark {
 
     fn split(cell: &str) -> Option<(Self, &str)> {
         let rest = cell.trim_start().strip_prefix(UNLISTED)?;
-        let mut marks = [Self::Empty, Self::Replaced, Self::Piece, Self::Lost].into_iter();
+        let mut marks = [Self::Empty, Self::EmptyAround, Self::Replaced, Self::Piece, Self::Lost].into_iter();
         marks.find_map(|mark| Some((mark, rest.strip_prefix(mark.word())?.trim_start())))
     }
 

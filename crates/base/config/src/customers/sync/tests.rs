@@ -359,6 +359,15 @@ fn an_empty_row_returns_around_the_other_customers_row_that_it_had_but_around_no
 }
 
 #[test]
+fn an_empty_row_that_had_another_inside_it_hides_no_later_setting() {
+    let lost = sync("customer,prefix\nz,::1\na,10.0.0.0/22\nb,10.0.3.0/24\n", &quarters("----")).text;
+    let wider = edit(&lost, "10.0.0.0/16", &[("customer", "a"), ("host_pps", "2M")]);
+    for file in [lost, wider] {
+        assert_eq!(prefixes(&sync(&file, "z,::1\na,10.0.0.0/16\n").text), ["10.0.0.0/16", "::1/128"]);
+    }
+}
+
+#[test]
 fn empty_rows_that_were_lost_split_no_wider_prefix_and_hide_no_later_setting() {
     let lost = sync(&format!("customer,prefix\n{}", quarters("aaaa")), &quarters("----")).text;
     let wider = sync(&lost, "z,::1\na,10.0.0.0/22\n").text;
