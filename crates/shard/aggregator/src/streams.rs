@@ -20,6 +20,8 @@ use crate::{Now, minute_of};
 
 /// A collector sends at least two deltas a second. After this long without a new one it counts as dead.
 pub(crate) const SILENCE: Duration = Duration::from_secs(2);
+/// A collector that returns after so long is heard anew.
+const LONG_SILENCE: Duration = Duration::from_secs(10);
 /// A delta older than this does not show what its collector is waiting for now.
 const CURRENT: Duration = Duration::from_secs(1);
 /// How long a hole in a stream is expected to be filled by a resend.
@@ -101,6 +103,8 @@ struct Collector {
     streams: BTreeMap<Incarnation, DeltaStream>,
     /// Since then its deltas have come promptly and in order, and it has had no others to send.
     unbroken_since: Instant,
+    /// When its first and its last delta came, since any long silence.
+    heard: Option<[Instant; 2]>,
     /// Its last delta said that it has some of an earlier incarnation's.
     has_earlier: bool,
     /// It has let go of the deltas from before this minute.
@@ -127,6 +131,7 @@ impl Streams {
             name: name.clone(),
             streams: BTreeMap::new(),
             unbroken_since: Instant::default(),
+            heard: None,
             has_earlier: false,
             kept_from: Epoch::MIN,
             awaited,
@@ -172,6 +177,8 @@ impl Streams {
             && self.is_current(id, now.instant)
             && !delta.kept.has_earlier;
         let collector = &mut self.collectors[usize::from(id)];
+        let run = collector.heard.filter(|[_, last]| now.instant - *last < LONG_SILENCE);
+        collector.heard = Some([run.map_or(now.instant, |[first, _]| first), now.instant]);
         collector.has_earlier = delta.kept.has_earlier;
         if !is_unbroken {
             collector.unbroken_since = now.instant;
@@ -251,6 +258,12 @@ impl Streams {
     /// Since when this replica has had all that a collector has sent to any. `None` if that may not be so now.
     pub(crate) fn unbroken_since(&self, id: CollectorId, now: Instant) -> Option<Instant> {
         self.is_current(id, now).then_some(self.collectors[usize::from(id)].unbroken_since)
+    }
+
+    /// For how long a collector has been heard, unless it is silent.
+    pub(crate) fn heard_for(&self, id: CollectorId, now: Instant) -> Option<Duration> {
+        let [first, _] = self.collectors[usize::from(id)].heard?;
+        (!self.is_silent(id, now)).then(|| now - first)
     }
 
     pub(crate) fn may_keep_earlier(&self, id: CollectorId, now: Instant) -> bool {

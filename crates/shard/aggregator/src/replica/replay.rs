@@ -35,13 +35,12 @@ impl Replica {
         self.were_saved.remove(minute_of(self.started.time.epoch())..Epoch::MAX);
     }
 
-    /// Until then [`Self::lesser_exports`] may lack any, since what its earlier life knew is gone.
+    /// Until then [`Self::lesser_exports`] may lack any, since it has only just begun to hear some collector.
     pub fn has_compared_exports(&self, now: Now) -> bool {
-        let is_heard = |id| {
-            self.streams.unbroken_since(id, now.instant).is_some_and(|at| now.instant - at >= COMPARES_FOR)
-        };
-        now.instant - self.started.instant >= CONNECTS_WITHIN + COMPARES_FOR
-            || self.collectors_of(now.time.epoch() - 59).all(is_heard)
+        let has_waited = now.instant - self.started.instant >= CONNECTS_WITHIN + COMPARES_FOR;
+        let mut heard =
+            self.collectors_of(now.time.epoch() - 59).map(|id| self.streams.heard_for(id, now.instant));
+        heard.all(|time| time.map_or(has_waited, |time| time >= COMPARES_FOR))
     }
 
     /// The plan's collectors that it does not hear.
