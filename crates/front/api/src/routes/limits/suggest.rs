@@ -385,17 +385,23 @@ impl Learner {
         let (idle, mut undecided, mut always_over) = (History::default(), BTreeSet::new(), BTreeSet::new());
         let (with_exempt, mut not_raised) = (rows_with_exempt_traffic(&self.plan), BTreeSet::new());
         let (slices_of, mut little_seen) = (self.sight.counter(saved), BTreeSet::new());
+        // In fewer slices, traffic may as well be sustained as a single burst.
+        let is_seen = |row: &Row, id| {
+            let needed =
+                if self.histories.contains_key(&id) { SLICES_TO_SUSTAIN.min(saved.len()) } else { 1 };
+            slices_of(row.prefix) >= needed
+        };
         let is_own = |row: &Row| self.own.iter().any(|network| network.contains(&row.prefix));
         for (row, id) in self.plan.customers.rows().iter().zip(0..) {
             let history = self.histories.get(&id).unwrap_or(&idle);
-            let slices = slices_of(row.prefix);
-            little_seen.extend((2 * slices < saved.len()).then_some(row.prefix));
-            if slices == 0 {
+            little_seen
+                .extend((!is_seen(row, id) || 2 * slices_of(row.prefix) < saved.len()).then_some(row.prefix));
+            if !is_seen(row, id) {
                 continue;
             }
-            let (peaks, learned) = (history.peaks(), history.sustained(slices));
+            let (peaks, learned) = (history.peaks(), history.sustained(saved.len()));
             let is_vouched_for = is_own(row);
-            let is_undecided = history.has_recurring_alerts(slices) && !is_vouched_for;
+            let is_undecided = history.has_recurring_alerts(saved.len()) && !is_vouched_for;
             let learned = learned.filter(|_| !is_undecided);
             undecided.extend(is_undecided.then_some(row.prefix));
             let is_unasked = learned.is_some() && history.is_always_over() && !is_vouched_for;
@@ -444,7 +450,12 @@ impl Learner {
                 edits.insert(prefix.into(), Some(cells));
             }
         }
-        proposals.extend(self.totals.propose(&self.plan, (terms, &slices_of), is_own, &mut edits));
+        proposals.extend(self.totals.propose(
+            &self.plan,
+            (terms, saved.len()),
+            (is_own, is_seen),
+            &mut edits,
+        ));
         let rise = |it: &Proposal| {
             (it.proposed.pps as f64 / it.limit.pps as f64).max(it.proposed.bps as f64 / it.limit.bps as f64)
         };
@@ -460,7 +471,7 @@ impl Learner {
             "an alert that fills the whole period is taken for its row's own traffic; make sure of that for";
         warnings.extend(naming(why, &always_over));
         let why = "some rows are new, or have nothing in minutes that are partial, for most of the period; they learn \
-                   only from the rest of it, and keep their limits if there is none:";
+                   only from the rest of it, and keep their limits if that is too little:";
         warnings.extend(naming(why, &little_seen));
         let suggestions = Suggestions {
             based_on: self.plan.version,
@@ -653,10 +664,8 @@ mod tests {
             all.proposals.iter().find(|it| it.level == Level::Host).map(|it| it.proposed.pps)
         };
         assert_eq!([lowered(&[0, 60, 120], 0, 180), lowered(&[], 130, 180)], [None; 2]);
-        assert_eq!(
-            [lowered(&[0, 60, 120], 0, 0), lowered(&[0, 60], 0, 120), lowered(&[], 130, 120)],
-            [Some(1_800_000); 3]
-        );
+        assert_eq!([lowered(&[0, 60], 0, 120), lowered(&[], 130, 120)], [None; 2], "it may be one burst");
+        assert_eq!(lowered(&[0, 60, 120], 0, 0), Some(1_800_000));
         assert_eq!([lowered(&[0], 0, 180), lowered(&[], 0, 120)], [Some(200_000); 2]);
     }
 

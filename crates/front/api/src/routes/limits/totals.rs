@@ -6,8 +6,7 @@
 use std::collections::BTreeMap;
 
 use floodwall_config::{RowEdits, RowKey, rate};
-use floodwall_model::{Epoch, Level, Limit, Plan, Row, Unit, Volume};
-use ipnet::IpNet;
+use floodwall_model::{Epoch, Level, Limit, Plan, Row, RowId, Unit, Volume};
 use itertools::Itertools;
 
 use super::learning::{Flood, History, Terms};
@@ -38,12 +37,12 @@ impl Totals {
     }
 
     /// Writes each total that changes into its customer's `*` row, and takes it out of the others. `is_own` says of a row
-    /// whether its recurring alerts are its own traffic.
+    /// whether its recurring alerts are its own traffic, and `is_seen` whether enough of the period shows it.
     pub(super) fn propose(
         &self,
         plan: &Plan,
-        (terms, slices_of): (Terms, impl Fn(IpNet) -> usize),
-        is_own: impl Fn(&Row) -> bool,
+        (terms, slices): (Terms, usize),
+        (is_own, is_seen): (impl Fn(&Row) -> bool, impl Fn(&Row, RowId) -> bool),
         edits: &mut RowEdits,
     ) -> Vec<Proposal> {
         let rows = plan
@@ -57,7 +56,9 @@ impl Totals {
         let mut proposals = Vec::new();
         for (customer, history) in &self.histories {
             let (rows, (first, _)) = (&rows[customer], rows[customer][0]);
-            let slices = rows.iter().map(|(row, _)| slices_of(row.prefix)).min().unwrap_or(0);
+            if !rows.iter().all(|(row, id)| is_seen(row, *id)) {
+                continue;
+            }
             let is_undecided =
                 history.has_recurring_alerts(slices) && !rows.iter().all(|(row, _)| is_own(row));
             let Some([.., sustained]) = history.sustained(slices).filter(|_| !is_undecided) else { continue };
