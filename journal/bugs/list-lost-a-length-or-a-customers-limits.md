@@ -6,7 +6,7 @@
 
 **Cause.** An address with no length is a host, and a list's other columns are not read. New names were compared only with the rows in force, and not with those that had become comments.
 
-**Fix.** A list is refused if a bare address has a value under a heading such as `length` or `netmask`. A new name is also compared with those whose settings wait in a comment.
+**Fix.** A list is refused if a bare address has a length or a mask under a heading such as `length`, `SubnetMask` or `CIDR`. A new name is also compared with those whose settings wait in a comment.
 
 **Cost.** A really new customer with such a name needs a `*` row first, as it does beside one in force. The customer file is unchanged: `check` names its unread columns, and a stored plan must go on being read.
 

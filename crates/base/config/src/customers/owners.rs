@@ -14,8 +14,8 @@ use crate::{Error, SourceFile, parse_network};
 
 /// What `bgpq4` calls a list that was given no name.
 const UNNAMED: &str = "NN";
-/// The words that head a column of prefixes' lengths.
-const LENGTH_WORDS: [&str; 6] = ["length", "len", "prefixlen", "mask", "netmask", "masklen"];
+/// The words that end a word in the heading of a column of prefixes' lengths.
+const LENGTH_WORDS: [&str; 6] = ["length", "len", "mask", "cidr", "bits", "size"];
 
 #[derive(Debug, Default)]
 pub struct Owners {
@@ -230,9 +230,14 @@ impl Layout {
 
     /// The heading under which a record gives a prefix's length or mask.
     fn length_apart(&self, record: &StringRecord) -> Option<&str> {
-        let is_length = |heading: &str| plain(heading).split('_').any(|word| LENGTH_WORDS.contains(&word));
+        let is_length = |heading: &str| {
+            plain(heading).split('_').any(|word| LENGTH_WORDS.iter().any(|it| word.ends_with(it)))
+        };
+        let could_be = |cell: &str| {
+            cell.trim_start_matches('/').parse::<u8>().is_ok() || cell.parse::<std::net::IpAddr>().is_ok()
+        };
         let mut cells = self.headings.iter().zip(record);
-        cells.find(|(heading, cell)| is_length(heading) && !cell.trim().is_empty()).map(|it| it.0.trim())
+        cells.find(|(heading, cell)| is_length(heading) && could_be(cell.trim())).map(|it| it.0.trim())
     }
 
     /// Whether the quotes of a record with this prefix are left open, or hold a line that has another prefix in that column.

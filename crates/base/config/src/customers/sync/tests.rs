@@ -211,12 +211,20 @@ fn another_spelling_of_a_customer_whose_settings_wait_in_a_comment_is_refused() 
 
 #[test]
 fn an_address_whose_length_has_a_column_of_its_own_is_not_taken_for_a_host() {
-    for (heading, length) in [("length", "16"), ("Prefix Length", "/16"), ("Netmask", "255.255.0.0")] {
+    for (heading, length) in [
+        ("length", "16"),
+        ("Prefix Length", "/16"),
+        ("Netmask", "255.255.0.0"),
+        ("PrefixLength", "16"),
+        ("CIDR", "/16"),
+        ("bits", "16"),
+    ] {
         let read = |row: &str| Owners::parse(&source(&format!("customer,prefix,{heading}\n{row}\n")));
         let error = read(&format!("acme,10.0.0.0,{length}")).unwrap_err().to_string();
         assert!(error.contains("line 2") && error.contains(heading), "{error}");
         read(&format!("acme,10.0.0.0/16,{length}")).unwrap();
         read("acme,10.0.0.7,").unwrap();
+        read("acme,10.0.0.7,12 months").unwrap();
     }
 }
 
