@@ -188,8 +188,9 @@ fn point_at(points: &[Point], start: Epoch) -> Option<&Point> {
 
 fn sum(parts: &[Option<&Point>], is_superseded: bool) -> SavedMinute {
     let held = || parts.iter().flatten();
-    let counted: Vec<_> =
-        held().filter(|part| !part.routing.is_outdated_among(held().map(|part| &part.routing))).collect();
+    let counted: Vec<_> = held()
+        .filter(|part| !crate::view::may_overlap(&part.routing, held().map(|part| &part.routing)))
+        .collect();
     let left_out = (is_superseded || counted.len() < parts.len()).then_some(Status::Partial);
     let by_protocol =
         std::array::from_fn(|protocol| counted.iter().map(|part| part.by_protocol[protocol]).sum());

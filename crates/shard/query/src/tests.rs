@@ -342,6 +342,28 @@ async fn a_window_that_may_be_served_unchecked_is_not_yet_shown_as_complete() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_shard_whose_counts_follow_several_plans_is_left_out_only_for_another_shards_sake() {
+    let routed = |oldest, newest| Routing::of_window(6000, Versions { oldest, newest });
+    for (other, packets) in [(Routing::default(), 30), (routed(2, 2), 20)] {
+        let (script, reader) = healthy();
+        script.set("0a 0b 0c", Reply::Part(Part { routing: routed(2, 1), ..part(0, Status::Partial, 10) }));
+        script.set("1a 1b 1c", Reply::Part(Part { routing: other, ..part(1, Status::Complete, 20) }));
+        let view = report(&reader, MINUTE).await.unwrap();
+        assert_eq!((view.status, view.answer.total.packets), (Status::Partial, packets));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "every shard is left out"]
+async fn known_issue_shards_whose_counts_all_follow_several_plans_show_some() {
+    let routing = || Routing::of_window(6000, Versions { oldest: 2, newest: 1 });
+    let (script, reader) = healthy();
+    script.set("0a 0b 0c", Reply::Part(Part { routing: routing(), ..part(0, Status::Partial, 10) }));
+    script.set("1a 1b 1c", Reply::Part(Part { routing: routing(), ..part(1, Status::Partial, 20) }));
+    assert_ne!(report(&reader, MINUTE).await.unwrap().answer.total.packets, 0, "every shard is left out");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_shard_that_missed_a_plan_is_left_out_of_the_sum_only_if_that_plan_moved_rows() {
     let routed = |oldest, newest| Routing::of_window(6000, Versions { oldest, newest });
     for (oldest, packets, missing) in [(1, 30, "collector-0"), (2, 20, "0")] {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use floodwall_model::{Missing, MissingKind, Protocol, Time};
 use floodwall_sketch::{Answer, Findings, Question};
 use floodwall_wire::query::{Part, Status};
+use floodwall_wire::routing::Routing;
 use ipnet::IpNet;
 
 use crate::Period;
@@ -25,13 +26,18 @@ pub struct View {
     pub answer: Answer,
 }
 
+/// Whether one of `all` shards had missed a plan that moved rows, so that another may have counted the same records. A shard
+/// whose own counts follow several plans, as after a restore, has still counted nothing twice.
+pub(crate) fn may_overlap<'a>(one: &Routing, all: impl Iterator<Item = &'a Routing>) -> bool {
+    one.is_outdated_among(all.filter(|other| !std::ptr::eq(*other, one)))
+}
+
 /// By shard. A minute has no part from a shard that was down throughout.
 pub(crate) struct Parts(pub(crate) Vec<Option<Part>>);
 
 impl Parts {
-    /// Whether a shard had missed a plan that moved rows, so that another may have counted the same records.
     fn is_outdated(&self, part: &Part) -> bool {
-        part.routing.is_outdated_among(self.0.iter().flatten().map(|part| &part.routing))
+        may_overlap(&part.routing, self.0.iter().flatten().map(|part| &part.routing))
     }
 
     /// By shard, the parts that can be added up.
