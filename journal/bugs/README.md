@@ -105,6 +105,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Resent and filtered copies were misjudged](resent-copies-are-judged-anew.md)
 - [One shared scan made true copies add up](shared-scan-made-copies-add-up.md)
 - [A drain or a retirement trusted a copy with no IPv6](drain-trusts-a-copy-without-ipv6.md)
+- [A drain trusted a collector that reached no replica](drain-trusted-a-cut-off-collector.md)
+- [A drain trusted replicas that had compared nothing](drain-just-after-the-aggregators-restart.md)
 - [A collector could be retired where its drain was refused](retirement-trusted-what-a-drain-did-not.md)
 - [Routers that see the same senders in turn were taken for copies](routers-in-turn-taken-for-copies.md)
 - [The first turns of two copies were added up](first-turns-of-two-copies.md)
@@ -578,6 +580,9 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A restore revived revoked keys and tokens](restore-revives-what-was-revoked.md)
 - [A restore stranded an edge that was added since the backup](restore-strands-a-newer-edge.md)
 - [After a restore, minutes without a customer became that customer's complete zeros](restore-turns-gaps-into-zeros.md)
+- [After two restores, a minute showed no traffic](restore-showed-a-minute-as-zero.md)
+- [A restore stalled on an earlier release's attack records](restore-stalled-on-an-older-attacks-file.md)
+- [A restored collector's resend superseded a whole minute](restored-collector-superseded-a-minute.md)
 - [A second restore superseded good minutes](second-restore-supersedes-good-minutes.md)
 - [A second folder brought back tokens that a restore had left behind](tokens-that-a-restore-left-behind.md)
 - [An upgrade from 0.3.0 took filters off an edge whose budget no longer held them](upgrade-from-0.3.0-passed-the-budget.md)
@@ -621,7 +626,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 [Plans](../plans.md) and [the customer file](../customer-file.md) have the design.
 
 - [A list lost a prefix's length, or a returning customer's limits](list-lost-a-length-or-a-customers-limits.md)
-- [A row that is listed in pieces stays split, or loses its limits](rows-in-pieces-lose-their-limits.md)
+- [A row that was listed in pieces stayed split, or lost its limits](rows-in-pieces-lose-their-limits.md)
 - [The number of an abandoned plan passed as a base](abandoned-plan-number-as-a-base.md)
 - [A reload whose client had gone was made later](abandoned-reload.md)
 - [A change that left the plan alone was lost](change-with-no-revision.md)
@@ -667,6 +672,10 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A sync that was overtaken never started again](overtaken-sync-never-started-again.md)
 - [A note made `sync` drop a limit](a-note-made-sync-drop-a-limit.md)
 - [`customer remove` of one row removed the customer's total](removed-row-took-the-total.md)
+- [Removing a row in the dashboard removed the customer's total](dashboard-removed-the-total.md)
+- [The dashboard's sync removed customers that it was told to keep](dashboard-sync-ignored-keep.md)
+- [An unquoted comma still cut a limit in two](unquoted-comma-cut-a-limit.md)
+- [An older copy passed when it had half of the latest change](older-copy-passed-on-a-tie.md)
 - [A changed total ignored the long flows that spanned the change](changed-total-ignored-long-flows.md)
 - [An older copy undid a large sync](older-copy-passed-after-a-large-sync.md)
 - [A `hold` of `1,800` was refused](hold-refused-as-a-spreadsheet-writes-it.md)
@@ -714,6 +723,9 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A scraper with a named token got no metrics while there was no leader](named-scraper-with-no-leader.md)
 - [Hooks gave a flood to its target's next owner](hooks-gave-a-flood-to-the-next-owner.md)
 - [A customer joined the incident of whoever had its name](namesake-joined-an-incident.md)
+- [After a restore, a token shows a namesake's attacks](restore-shows-a-namesakes-attack.md)
+- [`attacks show` failed with a customer's token](attack-unreadable-with-a-customers-token.md)
+- [A customer's history of a network lacked its own inner rows](customers-history-lacked-its-inner-rows.md)
 - [Customers saw how many edges there are, and how many were down](customers-saw-the-counts-of-edges.md)
 
 ## Overload
@@ -768,6 +780,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A drain hid half of a router's traffic](drain-hid-half-a-router.md)
 - [`suggest` learned from floods that had no record](suggest-learned-unrecorded-floods.md)
 - [`suggest` learned a flood once its victim had a row of its own](suggest-learned-a-carved-rows-flood.md)
+- [`suggest` learned a flood while its victim's row was away](suggest-learned-while-a-row-was-away.md)
+- [`suggest` took time in which it could not see a row for idle time](suggest-took-unseen-for-idle.md)
 - [A later order erased a drop](later-order-erased-a-drop.md)
 - [A drain trusted a collector that could not read the router](drain-trusted-a-collector-that-could-not-read.md)
 - [An automatic rule's listed revision guarded nothing](listed-revision-guarded-nothing.md)
