@@ -8,7 +8,7 @@
 
 **Fix.** Each of the two ranks is split. A rise that rests on a collector with no past comes after a plain one. A target that is well over its first known seconds comes before one that is not.
 
-At first any rise counted as plain. An independent model-run test then had 19 small innocent targets of six customers blocked, which had risen by chance and came before the one flood behind a returned collector. So both rises must now pass three deviations, as `small_rows_that_rise_by_chance` tests.
+At first any rise counted as plain. An independent model-run test then had 19 small innocent targets of six customers blocked, which had risen by chance and came before the one flood behind a returned collector. So a plain rise must now pass three deviations, as `small_rows_that_rise_by_chance` tests. An earlier rise needs two, since with three the steady row was blocked again for 1 of 6 ramps. Such rows also came before a slow flood, with 24 innocent targets against 10 before the fix. So picks that a heavier one makes needless are now dropped, as `small_rows_that_have_just_risen` tests.
 
 **Cost.** Heavy floods behind a collector that has just returned come after light ones elsewhere, which can take more rules than the fewest.
 

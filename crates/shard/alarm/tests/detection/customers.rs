@@ -469,3 +469,14 @@ fn waiting_picks_that_fade_together_stand_while_the_total_needs_them() {
     let blocked = network.play(34_000).targets();
     assert!(blocked.len() == 2 && blocked.iter().all(|it| it.prefix_len() == 32), "{blocked:?}");
 }
+
+#[test]
+fn small_rows_that_have_just_risen_are_spared_if_a_slow_flood_must_be_picked_anyway() {
+    let mut network = only_a_total(0);
+    network.send(PROMPT, &hosts_of(1), Class::Udp, 170.0, -3000..30_000);
+    for from in (4000..29_000).step_by(1000) {
+        network.send(PROMPT, &hosts_of(0)[..1], Class::Udp, 8.0, from..30_000);
+        network.send(PROMPT, &hosts_of(2 + from as u32 / 1000 % 12)[..1], Class::Udp, 4.0, from..from + 1000);
+    }
+    assert_eq!(network.play(30_000).targets(), [net("10.0.0.1/32")]);
+}

@@ -62,11 +62,11 @@ impl Load {
     }
 
     fn rise(self) -> Rise {
-        let at_least = self.during - 3.0 * self.variance.sqrt();
+        let at_least = |deviations: f64| self.during - deviations * self.variance.sqrt();
         match self.has_risen() {
-            true if at_least > RISEN * (self.before + self.without_past) => Rise::Plain,
+            true if at_least(3.0) > RISEN * (self.before + self.without_past) => Rise::Plain,
             true => Rise::InDoubt,
-            false if at_least > RISEN * self.at_first => Rise::Earlier,
+            false if at_least(2.0) > RISEN * self.at_first => Rise::Earlier,
             false => Rise::None,
         }
     }
@@ -217,8 +217,18 @@ pub(super) fn pick(
             taken.push((target, load, offer));
         }
     }
+    // A heavy target that ranks late can make lighter ones needless. But a plain flood is not let go for one that has not risen.
+    let is_last_steady = taken.last().is_some_and(|(_, load, _)| load.rise() == Rise::None);
+    taken.sort_by(|one, other| one.1.during.total_cmp(&other.1.during));
+    let heaviest = taken.pop();
+    taken.retain(|(_, load, _)| {
+        let is_needed = left + load.during > AIM || (is_last_steady && load.rise() == Rise::Plain);
+        left += if is_needed { 0.0 } else { load.during };
+        is_needed
+    });
+    let taken = heaviest.into_iter().chain(taken.into_iter().rev());
     let (mut picks, mut picked) = (Picks::default(), BTreeMap::<IpNet, Kinds>::new());
-    for (mut target, mut load, offer) in taken.into_iter().sorted_by_key(|(it, ..)| it.prefix_len()) {
+    for (mut target, mut load, offer) in taken.sorted_by_key(|(it, ..)| it.prefix_len()) {
         while let Some((inner, its)) = offer.busiest_in(target, |it| it.during)
             && its.samples() >= ENOUGH_SAMPLES
             && left + load.during - its.during + 2.0 * load.variance.sqrt() <= AIM
