@@ -6,7 +6,7 @@
 
 **Cause.** Both tokens were overwritten before the list of revoked ones was written. The second try could no longer name the tokens in force.
 
-**Fix.** The list is written first.
+**Fix.** The list is written first, and the operator's token last. An independent, model-run test of the first version found that a failure between the two tokens left a folder with bundles unable to try again.
 
 **Cost.** If a renewal fails after that, the folder's tokens count as revoked until it is run again. The commands say so.
 

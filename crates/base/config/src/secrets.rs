@@ -169,8 +169,9 @@ impl Secrets {
         if !revoked.is_empty() {
             self.write(REVOKED_TOKENS, &revoked.join("\n"))?;
         }
-        self.write(OPERATOR_TOKEN, &floodwall_keys::new_token())?;
-        self.write(READ_ONLY_TOKEN, &floodwall_keys::new_token())
+        self.write(READ_ONLY_TOKEN, &floodwall_keys::new_token())?;
+        // This comes last, since another try must show the old one to the controllers.
+        self.write(OPERATOR_TOKEN, &floodwall_keys::new_token())
     }
 
     /// Gives each node a new key and certificate.

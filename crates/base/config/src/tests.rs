@@ -214,6 +214,8 @@ fn a_renewal_that_fails_at_any_file_and_is_run_again_revokes_the_first_tokens() 
         let obstacle = folder.path().join("secrets").join(name).with_added_extension("new");
         fs::create_dir(&obstacle).unwrap();
         secrets.renew_tokens(&[]).unwrap_err();
+        let operators = secrets.token_digests(Role::Controller).unwrap().remove(0);
+        assert_eq!(operators, first[0], "the second try needs the token in force, after a failure at {name}");
         fs::remove_dir(obstacle).unwrap();
         secrets.renew_tokens(&[]).unwrap();
 
