@@ -1,15 +1,11 @@
-# A rate that was heard on an empty disk passed for a change
+# A rate that is heard on an empty disk passes for a change
 
-**Found by** an independent, model-run test of the fixes. No release had it.
+**Found by** an independent, model-run test of the fixes. 0.6.0 does not have it, since it compares no rates and blocks by replaced ones.
 
-**How it showed.** A router sent two monitors with different rates to two collectors. While one was down, the other was replaced. The first then forgot its unchanged rate, and a flood at five times the limit passed.
+**How it shows.** A router sends two monitors with different rates to two collectors. While one is down, the other is replaced. The first then forgets its unchanged rate, and a flood at five times the limit passes until the next announcement. The same follows if the second collector first hears its monitor just as a pause of the first's export ends, although the first has had its rate announced again.
 
-**Cause.** The replaced collector [dated its rate](rate-that-always-differed.md) by when it had first heard it.
+**Cause.** A collector [dates a rate](rate-that-always-differed.md) by when it first heard it, so another takes that for a change. A repeated announcement moves no date.
 
-**Fix.** It takes the date from the replicas' copy of its earlier roster, if a domain's first rates are the ones that this names. Any later rates are a change.
+**A fix that was undone.** The replaced collector took the date from the replicas' copy of its earlier roster. That mended the first case. But a rate that had been changed and changed back then kept its old date. A collector that knew only the rate in between blocked half a limit, and gave complete windows that were four times too high, in 4 of 4 runs of another independent, model-run test. A false block is worse than partial windows with a warning.
 
-**Cost.** None is known.
-
-**What remains.** A collector that has never heard a router has no earlier date. If it is given another monitor while the first collector is away, that looks like a change, and the first forgets its rate until the next announcement.
-
-**Tests.** `a_rate_is_no_newer_for_being_heard_on_an_empty_disk` in `crates/collect/collector/tests/streams/rates.rs`, which also holds a real change, and `regressions/exports/unchanged_rate_is_forgotten.py`.
+**Tests.** `a_rate_that_is_changed_back_is_new_to_a_collector_that_missed_it` fails with that fix. These are expected to fail: `known_issue_a_rate_is_no_newer_for_being_heard_on_an_empty_disk`, `exports/unchanged_rate_is_forgotten` and `exports/second_destination_voids_a_rate`.

@@ -19,5 +19,6 @@ The end alone was tried first. It left four windows complete at half, since a gr
 No fix has been tried for these. Each has a test that is expected to fail.
 
 - A link is on trial for its first second, and names no group. If two exports become copies and fall quiet, a resend counts that second twice.
+- Copies that part and then rejoin have complete windows at half for the time between, after a resend (3 of 3 runs of `exports/copies_part_and_rejoin`). By the code, live evidence of the link overrides what the deltas say of the past.
 - A filtered copy's resent windows can be refused.
 - sFlow beside a filtered copy in another format from another address adds up. Their times cannot be compared, so single records match only within one exporter. The script shows that with `V=sflow,9,filter`.

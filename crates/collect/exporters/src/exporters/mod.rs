@@ -120,8 +120,6 @@ pub struct Exporters {
     recollections: usize,
     /// When each domain's rates were first heard, as of a revision of the decoder.
     rates_since: (u64, BTreeMap<(floodwall_flow::Domain, u64), Time>),
-    /// The same from an earlier run, for the domains that have no rates yet.
-    former_rates_since: BTreeMap<(floodwall_flow::Domain, u64), Time>,
     /// When the rates on its disk were last known to hold, for each exporter.
     loaded_rates_held_at: BTreeMap<IpAddr, Time>,
     now: Ms,
@@ -166,7 +164,6 @@ impl Exporters {
             recollecting_until: LONG_AGO,
             recollections: 0,
             rates_since: Default::default(),
-            former_rates_since: BTreeMap::new(),
             loaded_rates_held_at: BTreeMap::new(),
             now,
             reviewed_at: now,

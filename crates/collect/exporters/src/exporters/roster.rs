@@ -141,27 +141,10 @@ impl Exporters {
     pub(super) fn date_new_rates(&mut self, now: Time) {
         let (revision, known) = &self.rates_since;
         if *revision != self.decoder.revision() {
-            let since = |rates| *known.get(&rates).or(self.former_rates_since.get(&rates)).unwrap_or(&now);
+            let since = |rates| *known.get(&rates).unwrap_or(&now);
             let dated = self.decoder.domain_rates().into_iter().map(|rates| (rates, since(rates)));
             self.rates_since = (self.decoder.revision(), dated.collect());
-            self.drop_former_dates();
         }
-    }
-
-    /// Rates are no newer for being heard again on an empty disk. Other collectors would take that for a change.
-    fn inherit_dates(&mut self, roster: &Roster) {
-        self.former_rates_since =
-            roster.domain_rates.iter().map(|(rates, term)| (*rates, term.since)).collect();
-        for (rates, since) in &mut self.rates_since.1 {
-            *since = self.former_rates_since.get(rates).map_or(*since, |former| *former.min(since));
-        }
-        self.drop_former_dates();
-    }
-
-    /// Any rates that follow a domain's first are a change, though they may be former ones.
-    fn drop_former_dates(&mut self) {
-        let has_rates = |domain| self.rates_since.1.range((domain, 0)..=(domain, u64::MAX)).next().is_some();
-        self.former_rates_since.retain(|(domain, _), _| !has_rates(*domain));
     }
 
     /// Forgets the saved rates of each domain to which another roster has given others since. Rates that differed before
@@ -255,9 +238,6 @@ impl Exporters {
 
     /// Only a roster that `is_newer` than any before says which streams a known exporter has.
     fn take_over(&mut self, roster: &Roster, is_newer: bool) {
-        if is_newer {
-            self.inherit_dates(roster);
-        }
         let (now, shift) = (self.now, self.windows.shift());
         let last_heard = |silent_since: Option<&Epoch>| {
             silent_since
