@@ -8,6 +8,8 @@
 
 **Fix.** Beside a redirect, the chosen matches are taken out of the folded route again. A chosen limit comes ahead of a redirect, unless it shares packets with a stricter match that the redirect replaces. Two promises conflict there, and the limit gives way, since the scrubber then gets what it would have passed. To keep the flood's drop instead would cut off the service that the diversion is to save.
 
+At first only a redirect of the same destination counted. An independent, model-run test of that fix found that a limit then passed a wider diversion's flood, so wider redirects count too.
+
 **Cost.** A redirect takes a route for each such match, from the free places only. A limit that gives way does so for all of its packets.
 
-**Tests.** `a_chosen_drop_stays_beside_a_redirect` and `a_chosen_rate_limit_stays_beside_a_redirect`.
+**Tests.** `a_chosen_drop_stays_beside_a_redirect`, `a_chosen_rate_limit_stays_beside_a_redirect` and `a_chosen_rate_limit_lets_no_wider`.

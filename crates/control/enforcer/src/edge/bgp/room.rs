@@ -446,14 +446,17 @@ impl Table<'_> {
         };
         let wider = std::iter::successors(around, IpNet::supernet).flat_map(|it| self.at(it));
         let wider: Vec<_> = wider.filter(is_repeated).collect();
-        let redirects = |claims: &[&Claim], target: IpNet| {
+        let is_redirected = |target: IpNet| {
             redirecting
-                && claims.iter().any(|it| it.target() == target && it.part.redirects && !self.is_withheld(it))
+                && own
+                    .iter()
+                    .chain(&wider)
+                    .any(|it| it.target() == target && it.part.redirects && !self.is_withheld(it))
         };
         let parts = [&own, &wider].map(|all| self.parts(all.iter().copied()));
-        // The floods' matches that a redirect here takes the place of.
+        // The floods' matches that a redirect takes the place of.
         let replaced = parts.iter().flatten().filter(|&&(target, part)| {
-            !part.redirects && redirects(&own, target) && !self.is_firm(target, part)
+            !part.redirects && is_redirected(target) && !self.is_firm(target, part)
         });
         let replaced = replaced.map(|(_, part)| *part).collect_vec();
         // A chosen rate limit comes ahead of a redirect, unless such a flood would then pass unscrubbed.
@@ -461,9 +464,7 @@ impl Table<'_> {
         let live = |&(target, part): &(IpNet, Part)| {
             let left = match part.redirects {
                 true => Vec::from_iter(redirecting.then_some(part)),
-                false if redirects(&own, target) || redirects(&wider, target) => {
-                    self.firm_parts(target, part)
-                }
+                false if is_redirected(target) => self.firm_parts(target, part),
                 false => vec![part],
             };
             let is_chosen_limit =

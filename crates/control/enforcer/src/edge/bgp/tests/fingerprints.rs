@@ -148,6 +148,20 @@ fn a_chosen_rate_limit_stays_beside_a_redirect_unless_it_would_let_the_diverted_
 }
 
 #[test]
+fn a_chosen_rate_limit_lets_no_wider_diversions_flood_through() {
+    let limit = Some(Action::RateLimit { bps: 8000 });
+    let cases = [(Class::Udp, Verdict::Redirect), (Class::Gre, Verdict::Allow(8000))];
+    for (limited, (flooded, due)) in itertools::iproduct!([net("10.1.0.0/16"), host(1)], cases) {
+        let (mut bench, manual) = (Bench::new(100), Some(Manual::default().into()));
+        bench.put(Filter { mitigation: Mitigation::Divert, ..filter(net("10.1.0.0/24"), &[flooded]) });
+        // A limit on the host itself takes the place of this diversion.
+        bench.put(Filter { mitigation: Mitigation::Divert, manual, ..filter(host(1), &[]) });
+        bench.put(ordered(filter(limited, &[]), "udp", limit, 3));
+        assert_eq!(bench.router().verdict(Packet::to("10.1.0.1")), due, "{limited}, {flooded:?}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "the redirect takes it")]
 fn known_issue_a_wider_redirect_takes_nothing_from_a_blackhole() {
     let mut bench = Bench::new(100);
