@@ -8,6 +8,8 @@
 
 **Fix.** A blackholed second is sized by the rule's own matches. The lower bound is what the export shows them to hit, or the drops beyond the target's loosest limit. The upper bound leaves out what the export shows them to spare, but no more than a limit that the flood has crossed, so a flood that changes its shape under the blackhole still holds it. Nothing is left out if the replicas report no hit, or lack a sender.
 
+At first every second of a rule that is now a blackhole was sized so, even the filtered ones that had earned the step. An independent, model-run test of the fix found that a growing hidden flood then had its blackhole withdrawn two or three times in 3 s. Only the seconds that had the blackhole count now, and `a_hidden_flood_that_has_just_grown` holds that.
+
 **Cost.** A hidden flood that grows under an ordered blackhole earns that step only one limit's worth later. If it is in between, it is filtered at the order's end, and steps up by its own counter five seconds later.
 
 **Tests.** `usual_traffic_that_an_ordered_blackhole_drops`, `a_blackhole_steps_down_by_what` and `edges/ordered_blackhole_never_ends`. `a_blackhole_stays_while_what_its_matches_spare` holds the other side.
@@ -15,3 +17,7 @@
 ## What remains
 
 A diversion is sized by all of its counters, since they may be a scrubber's. So where the row also diverts, the usual traffic stays in a blackhole's counters, or the rule would step down and up again every 35 s. `known_issue_a_blackhole_steps_down` is expected to fail. By the code, the blackhole also stays while a router is silent, and beside an edge that counts drops and cannot blackhole, whose drops are added to the export.
+
+It stays too if the drops are not exported, since nothing then says how much of them is usual.
+
+The same test of the fix found a new form at a full FlowSpec edge with posted drops. That edge drops the whole protocol, so its filter's counter steps the rule up, and the finer matches step it down, every 41 s. Before the fix that blackhole stayed for good. To leave the usual traffic in every counter would bring that back at edges that have room too, so the fix was kept. `known_issue_a_steady_flood_at_a_full_edge` is expected to fail.

@@ -178,8 +178,7 @@ impl Book {
     fn was_blackholed(&self, epoch: Epoch, edges: &Edges) -> bool {
         let is_blackhole = |period: Period| period.effect.step == Mitigation::Blackhole;
         let mut lately = (epoch - LINGER_SECONDS..=epoch).flat_map(|it| self.periods_in(edges.roll(it)));
-        is_blackhole(self.period())
-            || (self.periods.iter().copied().any(is_blackhole) && lately.any(is_blackhole))
+        self.periods.iter().copied().any(is_blackhole) && lately.any(is_blackhole)
     }
 
     pub(crate) fn second(&self, epoch: Epoch, edges: &Edges) -> Second {
@@ -213,6 +212,7 @@ impl Book {
             lacks_counters: roll.lacks_counters,
             is_present: roll.versions.is_some_and(|((oldest, _), _)| oldest >= self.changed_in),
             was_blackholed: self.was_blackholed(epoch, edges),
+            is_blackholed_now: self.period().effect.step == Mitigation::Blackhole,
             gauge: roll
                 .gauge(&first)
                 .filter(|_| is_steady && is_everywhere && first.effect == self.period().effect),

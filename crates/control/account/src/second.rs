@@ -52,6 +52,8 @@ pub struct Second {
     pub(crate) is_present: bool,
     /// Its counters may hold what a blackhole dropped.
     pub(crate) was_blackholed: bool,
+    /// Its rule is a blackhole by now, whatever it was then.
+    pub(crate) is_blackholed_now: bool,
 }
 
 /// A second's traffic as a multiple of a limit.
@@ -369,7 +371,7 @@ impl Second {
 
     /// Whether its drops may include trusted sources' packets, as a blackhole's do.
     pub fn may_count_trusted(&self) -> bool {
-        self.entry.has_trusted && self.was_blackholed
+        self.entry.has_trusted && (self.was_blackholed || self.is_blackholed_now)
     }
 
     /// The part of a counter of which only the export can say how much counts towards a limit.

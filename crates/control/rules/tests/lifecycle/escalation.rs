@@ -303,6 +303,32 @@ fn a_blackhole_stays_while_what_its_matches_spare_may_be_the_flood() {
     }
 }
 
+#[test]
+fn a_hidden_flood_that_has_just_grown_into_a_blackhole_keeps_it() {
+    let mut rig = finely_matched(Threshold::Never);
+    let hidden = |tenths| Second::quiet().dropped([Some(tenths * LIMIT / 10), Some(0)]);
+    rig.pass(45, &hidden(11));
+    assert_eq!(step_after(&mut rig, 15, &hidden(16)), Blackhole);
+    assert_eq!(steps(&rig), [Blackhole]);
+}
+
+fn steps(rig: &Rig) -> Vec<Mitigation> {
+    let step = |it: &floodwall_rules::Step| match it.change {
+        floodwall_rules::Change::Stepped { to, .. } => Some(to),
+        _ => None,
+    };
+    rig.rule(VICTIM).timeline.iter().filter_map(step).collect()
+}
+
+/// A full edge drops the whole protocol, so its counter holds the usual traffic under the filter too.
+#[test]
+#[should_panic(expected = "it steps up and down")]
+fn known_issue_a_steady_flood_at_a_full_edge_keeps_one_step() {
+    let mut rig = finely_matched(Threshold::Never);
+    rig.pass(100, &beside_usual(10, Class::Udp, true));
+    assert!(steps(&rig).len() <= 1, "it steps up and down");
+}
+
 /// A diversion's counters hold the usual traffic too, and would step the rule up again.
 #[test]
 #[should_panic(expected = "usual traffic holds the blackhole")]
