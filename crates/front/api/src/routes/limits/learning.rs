@@ -147,7 +147,11 @@ impl History {
     }
 
     pub(super) fn had_flood(&self) -> bool {
-        self.blocked_slices + self.unwatched_slices + self.alerted_slices > 0
+        self.flooded_slices() > 0
+    }
+
+    pub(super) fn flooded_slices(&self) -> usize {
+        self.blocked_slices + self.unwatched_slices + self.alerted_slices
     }
 }
 

@@ -385,11 +385,12 @@ impl Learner {
         let (idle, mut undecided, mut always_over) = (History::default(), BTreeSet::new(), BTreeSet::new());
         let (with_exempt, mut not_raised) = (rows_with_exempt_traffic(&self.plan), BTreeSet::new());
         let (slices_of, mut little_seen) = (self.sight.counter(saved), BTreeSet::new());
-        // In fewer slices, traffic may as well be sustained as a single burst.
-        let is_seen = |row: &Row, id| {
-            let needed =
-                if self.histories.contains_key(&id) { SLICES_TO_SUSTAIN.min(saved.len()) } else { 1 };
-            slices_of(row.prefix) >= needed
+        // In fewer slices, traffic may as well be sustained as a single burst, and an alert be how the row lives.
+        let is_seen = |row: &Row, id| match (slices_of(row.prefix), self.histories.get(&id)) {
+            (slices, None) => slices > 0,
+            (slices, Some(history)) => {
+                slices == saved.len() || slices >= history.flooded_slices() + SLICES_TO_SUSTAIN
+            }
         };
         let is_own = |row: &Row| self.own.iter().any(|network| network.contains(&row.prefix));
         for (row, id) in self.plan.customers.rows().iter().zip(0..) {
@@ -667,6 +668,19 @@ mod tests {
         assert_eq!([lowered(&[0, 60], 0, 120), lowered(&[], 130, 120)], [None; 2], "it may be one burst");
         assert_eq!(lowered(&[0, 60, 120], 0, 0), Some(1_800_000));
         assert_eq!([lowered(&[0], 0, 180), lowered(&[], 0, 120)], [Some(200_000); 2]);
+    }
+
+    #[test]
+    fn a_new_row_that_has_only_been_seen_over_its_limit_gets_no_floor() {
+        let (period, mut learner) =
+            (Period { epochs: 0..480, slice_seconds: 60 }, learner("acme,10.0.0.0/16,", Policy::default()));
+        learner.sight.added.insert("10.0.0.0/16".parse().unwrap(), 300);
+        learner.floods.insert(0, vec![(300..480, Flood::Lasting)]);
+        for slice in period.slices().skip(5) {
+            learner.handle_peaks(0, &slice, [Volume { packets: 600_000, bytes: 0 }; 3]);
+        }
+        let saved = Vec::from_iter(period.slices().map(|slice| slice.start));
+        assert!(learner.conclude(&period, &saved, TERMS, 9).1.is_empty());
     }
 
     /// Whether a row's limits are rewritten, if it has alerts for 1 Mpps in these seconds and little else.
