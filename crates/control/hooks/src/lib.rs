@@ -189,6 +189,8 @@ impl Sender {
     /// How many edges have an event's rule, once all do or they have had their time to tell this leader.
     async fn reach(&self, event: &Event) -> Reach {
         let id = event.rule.id();
+        // It is read once, or a deposed leader would hold the message until it leads again.
+        let followed_at = *self.followed_at();
         loop {
             let drains = self.controller.drains();
             let reach = self.controller.glance(|decider, context| {
@@ -206,7 +208,7 @@ impl Sender {
             });
             let reach = reach.unwrap_or(Reach::Unknown);
             let may_wait = (0..INSTALLED_WITHIN_MS).contains(&self.controller.now().ms_since(event.at))
-                || self.followed_at().elapsed() < Duration::from_millis(INSTALLED_WITHIN_MS as u64);
+                || followed_at.elapsed() < Duration::from_millis(INSTALLED_WITHIN_MS as u64);
             if matches!(reach, Reach::All | Reach::Undrained | Reach::Unknown) || !may_wait {
                 return reach;
             }
