@@ -20,4 +20,4 @@ A diversion is sized by all of its counters, since they may be a scrubber's. So 
 
 It stays too if the drops are not exported, since nothing then says how much of them is usual.
 
-The same test of the fix found a new form at a full FlowSpec edge with posted drops. That edge drops the whole protocol, so its filter's counter steps the rule up, and the finer matches step it down, every 41 s. Before the fix that blackhole stayed for good. To leave the usual traffic in every counter would bring that back at edges that have room too, so the fix was kept. `known_issue_a_steady_flood_at_a_full_edge` is expected to fail.
+At first the usual traffic of the flood's own protocol was taken out of the counters too. The same test of the fix found that a blackhole then came and went every 41 s at a full FlowSpec edge, whose filter drops and counts the whole protocol. The account does not know which edges are that coarse, so that part was undone. `a_steady_flood_at_a_full_edge_keeps_one_step` holds it, and the case that it had mended is expected to fail again.

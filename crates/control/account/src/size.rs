@@ -52,16 +52,11 @@ fn most_without_blackhole(second: &Second, export: &Export, terms: &Terms, of: S
     let hit = if is_told { &of.hit(export) } else { &export.own };
     let spared = |class: Class| export.own.sum(class.into()).less(hit.sum(class.into()));
     let left = export.judged.iter().map(|(class, seen)| (class, seen.less(spared(class)))).collect();
-    // A diversion is sized by all of its counters, so the rule would step straight up again.
-    let most = |seen, usual| {
-        second.most(
-            seen,
-            classes,
-            if of.may_divert { Volume::ZERO } else { second.shown_beside(usual, classes) },
-        )
-    };
-    let all = most(&export.judged, &export.own);
-    crossed(terms).map(|on| beyond(all, on.limit)).fold(most(&left, hit), Volume::larger)
+    // What the step below would count stays in the counters, or the rule would step straight up again. A diversion counts
+    // everything, and a full edge's filter whole protocols.
+    let beside = if of.may_divert { Volume::ZERO } else { second.shown_beside(&export.own, classes) };
+    let [all, left] = [&export.judged, &left].map(|seen| second.most(seen, classes, beside));
+    crossed(terms).map(|on| beyond(all, on.limit)).fold(left, Volume::larger)
 }
 
 impl Account {
