@@ -14,4 +14,12 @@ At first any rise counted as plain. An independent model-run test then had 19 sm
 
 **Tests.** `floods_that_have_grown_slowly_are_picked_before_a_busier_row`, `a_flood_that_was_left_open_and_grows_is_picked_before_a_busier_row` and `a_busy_row_whose_collector_has_just_returned_is_not_taken_for_a_flood`, and for the opposite fault `a_flood_whose_collector_has_just_returned_is_picked_before_a_busier_row`.
 
-**Still open.** A total is watched from 0.8 times its limit, for 160 s at most. A flood that has grown by less than half in that time still ranks with the services. So does one whose collector has returned together with theirs. `known_issue_floods_that_were_there_before` shows the first.
+## What remains
+
+A total is watched from 0.8 times its limit, for 160 s at most. A flood that has grown by less than half in that time still ranks with the services. So does one whose collector has returned together with theirs. `known_issue_floods_that_were_there_before` shows the first.
+
+An independent, model-run test of the last fixes found more. No fix was tried for these.
+
+- A flooded host inside a busy row gets the whole row blocked, for 15 of 20 customers before and after the fixes. `known_issue_a_flooded_host_in_a_busy_row` shows it. Since needless picks are dropped, another row's flood then also goes without a rule, for 10 of 15 customers. The total is under its limit either way.
+- With random sampling and usual traffic at 0.85 times the total, a steady row was blocked for 7 of 60 customers, against 19 before. For 4 it took the flooded host's place. By the code, it seems to rise by chance over a fraction of a second.
+- A second vector that grows slowly gets the steady row blocked for 27 of 36 customers, against 20 before, which is within the runs' spread.

@@ -54,7 +54,8 @@ async fn a_saved_rate_is_no_newer_for_being_saved_again() {
 }
 
 /// The router gives each collector a sampler of its own, and then the second `rate`, while the first is away.
-async fn hear_on_an_empty_disk(rate: u32) {
+async fn is_blocked_after_an_empty_disk(rate: u32) -> Vec<bool> {
+    let mut is_blocked = Vec::new();
     for replicas_restart in [false, true] {
         let quiet = Export { senders: Senders::Flood(22_000, 1 << 24), ..Export::new(Ipfix, 0..26_000) };
         let first = Export { announces: vec![(0..1_000, 4_000)], ..quiet.clone() };
@@ -73,19 +74,20 @@ async fn hear_on_an_empty_disk(rate: u32) {
         rig.run_until(18_000).await;
         rig.start_collector(0);
         rig.run_until(26_000).await;
-        assert_eq!(rig.crossed_at.is_some(), rate == 1_000, "at {rate}, {replicas_restart}");
+        is_blocked.push(rig.crossed_at.is_some());
     }
+    is_blocked
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_new_rate_that_is_heard_on_an_empty_disk_is_a_change() {
-    hear_on_an_empty_disk(2_000).await;
+    assert_eq!(is_blocked_after_an_empty_disk(2_000).await, [false; 2]);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "at 1000"]
+#[should_panic = "left: [false, false]"]
 async fn known_issue_a_rate_is_no_newer_for_being_heard_on_an_empty_disk() {
-    hear_on_an_empty_disk(1_000).await;
+    assert_eq!(is_blocked_after_an_empty_disk(1_000).await, [true; 2]);
 }
 
 /// The path to the first collector is cut from 8 to 20 s. By the first rate the router has twice the limit from then on.

@@ -480,3 +480,16 @@ fn small_rows_that_have_just_risen_are_spared_if_a_slow_flood_must_be_picked_any
     }
     assert_eq!(network.play(30_000).targets(), [net("10.0.0.1/32")]);
 }
+
+#[test]
+#[should_panic(expected = "the busy row is blocked")]
+fn known_issue_a_flooded_host_in_a_busy_row_is_picked_without_its_row() {
+    let mut network = only_a_total(0);
+    network.send(PROMPT, &hosts_of(0)[1..31], Class::Udp, 200.0, -3000..14_000);
+    (1..3).for_each(|nth| network.send(PROMPT, &hosts_of(nth), Class::Udp, 30.0, -3000..14_000));
+    network.send(PROMPT, &hosts_of(0)[..1], Class::Udp, 80.0, 8000..14_000);
+    network.send(PROMPT, &hosts_of(3)[..1], Class::Udp, 120.0, 8000..14_000);
+    let targets = network.play(14_000).targets();
+    assert!(!targets.contains(&net("10.0.0.0/24")), "the busy row is blocked: {targets:?}");
+    assert_eq!(targets.len(), 2);
+}
