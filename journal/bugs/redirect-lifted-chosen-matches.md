@@ -13,3 +13,7 @@ At first only a redirect of the same destination counted. An independent, model-
 **Cost.** A redirect takes a route for each such match, from the free places only. A limit that gives way does so for all of its packets.
 
 **Tests.** `a_chosen_drop_stays_beside_a_redirect`, `a_chosen_rate_limit_stays_beside_a_redirect` and `a_chosen_rate_limit_lets_no_wider`.
+
+## What remains
+
+A limit that gives way may have no route left, and its rule still says `installed`. An independent, model-run test of the fix found that. Before the fix, a limit inside a wider redirect kept its route, and passed the flood unscrubbed up to its rate. The right routes would redirect only the flood's matches ahead of the limit, which was not tried. `known_issue_a_chosen_rate_limit_gives_way` is expected to fail.

@@ -162,6 +162,17 @@ fn a_chosen_rate_limit_lets_no_wider_diversions_flood_through() {
 }
 
 #[test]
+#[should_panic(expected = "the limit is lost")]
+fn known_issue_a_chosen_rate_limit_gives_way_only_for_the_diverted_floods_packets() {
+    let mut bench = Bench::new(100);
+    bench.put(Filter { mitigation: Mitigation::Divert, ..by_lengths(net("10.1.0.0/24"), &[300]) });
+    bench.put(ordered(filter(host(1), &[]), "udp", Some(Action::RateLimit { bps: 8000 }), 2));
+    let verdict = |length| bench.router().verdict(Packet { length, ..Packet::to("10.1.0.1") });
+    assert_eq!(verdict(300), Verdict::Redirect);
+    assert_eq!(verdict(200), Verdict::Allow(8000), "the limit is lost");
+}
+
+#[test]
 #[should_panic(expected = "the redirect takes it")]
 fn known_issue_a_wider_redirect_takes_nothing_from_a_blackhole() {
     let mut bench = Bench::new(100);
