@@ -97,3 +97,17 @@ The manual's earlier figures for seeds 1 to 3 came from an older build. They wer
 | seconds waited for the host, in the whole turn | 10, 29, 1 | 7, 5, 4 |
 
 The time to block has not changed. By the medians, the fixes now cost 11% more processor time and 5% more memory, and both lie outside the range of 0.6.0. Which fixes cost that was not traced.
+
+## The release
+
+0.6.0 took five turns with 7e80d864, which is the code of 0.7.0, both with link-time optimisation. The machine waited 1 to 12 s for its host in each turn. [The manual](../docs/performance.md#this-version-against-060) has the runs of half the carrier. By the medians, the fixes cost 9% more processor time and 6% more memory, and both lie outside the range of 0.6.0. The time to block at p50 and p99 and the collateral have not changed. The longest block was longer in four of five pairs, by 2 to 520 ms.
+
+Each turn also ran `--preset carrier --scale 0.2 --seconds 60 --hold-aggregators 0.5`. No flood was missed, and no block was false.
+
+| held replicas, seeds 1 to 5 | 0.6.0 | 0.7.0 |
+| --- | --- | --- |
+| longest time to block | 3,753, 2,503, 4,284, 2,069, 2,622 | 2,721, 2,348, 3,238, 2,642, 5,266 |
+| late floods, of 204 | 5, 0, 4, 0, 0 | 0, 0, 1, 0, 10 |
+| unanswered requests | 11, 3, 6, 3, 4 | 8, 7, 3, 5, 10 |
+
+Each version was in time in three of five runs. So these runs show no gain over 0.6.0, and the goal of five in five is not met.

@@ -81,6 +81,20 @@ Each target ran for ten minutes on a802ba43, at a low priority on a machine with
 | `stored` | 3,295,978 | 6,350 | none |
 | `texts` | 694,118 | 5,525 | none |
 
+## 0.7.0
+
+Each target ran twice more for ten minutes at a low priority on a busy machine, the second time on the release's code and from the first run's corpus.
+
+| target | executions on 50277716 | findings | executions on 7e80d864 | findings |
+| --- | --- | --- | --- | --- |
+| `alarms` | 380,780 | none | 194,372 | [one overflow](bugs/age-of-a-span-overflows.md), which is open |
+| `watches` | 3,129,769 | eight inputs with [one overflow](bugs/whole-ipv6-watch-overflowed.md) | 2,252,630 | none |
+| `flows` | 2,600,977 | none | 1,521,476 | none |
+| `messages` | 561,165 | none | 277,913 | none |
+| `sketches` | 3,072,894 | none | 1,768,446 | none |
+| `stored` | 18,259,863 | none | 10,594,434 | none |
+| `texts` | 1,876,477 | none | 1,135,905 | none |
+
 ## Not covered
 
 redb's own files, the Raft log's entries, the enforcer's saved filters, the records of attacks and the capture reader.
