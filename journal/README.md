@@ -124,6 +124,7 @@ the sketch. The files follow the data's path.
 - [The baseline](baseline.md)
 - [Black-box checks](black-box-checks.md)
 - [The final check of 0.6.0, from outside](final-check-0.6.0.md)
+- [The final check of 0.7.0](final-check-0.7.0.md)
 - [Fuzzing](fuzzing.md)
 - [Who is sending, and what is never silently low](real-routers.md)
 - [Exporters that others wrote](other-exporters.md)

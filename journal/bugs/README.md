@@ -791,6 +791,9 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 ## Others
 
+- [The age of a span overflows](age-of-a-span-overflows.md)
+- [The bugs that the final check of 0.7.0 found](../final-check-0.7.0.md)
+- [A test of hooks waited in vain for an incident's end](hooks-test-withdrew-in-mid-flood.md)
 - [A watch on all of IPv6 overflowed a shift](whole-ipv6-watch-overflowed.md)
 - [Known issues of commits and access that are limits](limits-of-commits-and-access.md)
 - [Five known issues of edges and hooks that are limits, and not bugs](limits-of-edges-and-hooks.md)

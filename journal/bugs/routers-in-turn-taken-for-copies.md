@@ -14,4 +14,4 @@ Letting a third router end any link with under 400 proofs was tried, and got tru
 
 **Tests.** `crates/collect/collector/tests/streams/replays.rs`.
 
-**What remains.** On four shared cores, `surges` had 33 low answers before these changes and none after them, while a third router could still bar a link. Its collector was short of time in both runs, and a window of the first surge still had "deltas are missing". It has not run on an idle machine since, and the one later run of `staged-fleet` was void.
+**What remains.** On four shared cores, `surges` had 33 low answers before these changes and none after them, while a third router could still bar a link. Its collector was short of time in both runs, and a window of the first surge still had "deltas are missing". Both passed with those seeds in [the final check](../final-check-0.7.0.md).

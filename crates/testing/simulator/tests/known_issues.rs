@@ -1,4 +1,4 @@
-//! One seed for each of the README's known issues that the simulator shows. `journal/final-seeds-0.6.0.md` has their causes.
+//! One seed for each of the README's known issues that the simulator shows. The journal says what is known of them.
 
 use floodwall_simulator::run;
 
@@ -6,4 +6,28 @@ use floodwall_simulator::run;
 #[should_panic(expected = "P2: an undisturbed window is complete within 4 s")]
 fn known_issue_a_steady_agents_window_is_complete() {
     assert_eq!(run(1_000_001_132).violations, []);
+}
+
+#[test]
+#[should_panic(expected = "P3: a rule ends within five seconds")]
+fn known_issue_a_besieged_hosts_rule_ends_on_time() {
+    assert_eq!(run(4_000_870_147).violations, []);
+}
+
+#[test]
+#[should_panic(expected = "P3: a rule ends within five seconds")]
+fn known_issue_a_besieged_subnets_rule_ends_on_time() {
+    assert_eq!(run(4_010_870_096).violations, []);
+}
+
+#[test]
+#[should_panic(expected = "P3: every automatic rule ends after healing")]
+fn known_issue_a_rule_among_moved_rows_ends() {
+    assert_eq!(run(3_000_870_303).violations, []);
+}
+
+#[test]
+#[should_panic(expected = "P1: a filter matches only protocols that carry its flood")]
+fn known_issue_a_rule_after_a_restart_of_nearly_every_node_spares_other_protocols() {
+    assert_eq!(run(870_272).violations, []);
 }
