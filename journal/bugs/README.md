@@ -792,7 +792,12 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 ## Others
 
 - [The age of a span overflows](age-of-a-span-overflows.md)
-- [The bugs that the final check of 0.7.0 found](../final-check-0.7.0.md)
+- [A steady cache's short flood is missed](cache-caution-misses-a-burst.md)
+- [A restarted controller waits long for attack records](restarted-controller-waits-for-records.md)
+- [Undisturbed windows are partial for a handover](undisturbed-windows-partial-for-a-handover.md)
+- [A rule takes another protocol after nearly every node restarts](rule-after-a-restart-takes-another-protocol.md)
+- [Rules end late under faults](rules-end-late-in-new-seeds.md)
+- [A row that is carved out of a cover leaves a gap](carved-cover-leaves-a-gap.md)
 - [A test of hooks waited in vain for an incident's end](hooks-test-withdrew-in-mid-flood.md)
 - [A watch on all of IPv6 overflowed a shift](whole-ipv6-watch-overflowed.md)
 - [Known issues of commits and access that are limits](limits-of-commits-and-access.md)
