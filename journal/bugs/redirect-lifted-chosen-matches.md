@@ -6,14 +6,10 @@
 
 **Cause.** Six whole protocols are folded into one route with every other match of that action, and the redirect replaced that route. A wider limit was repeated only if it was stricter than the redirected filter, which counted as a drop even if it had no match.
 
-**Fix.** Beside a redirect, the chosen matches are taken out of the folded route again. A chosen limit comes ahead of a redirect, unless it shares packets with a stricter match that the redirect replaces. Two promises conflict there, and the limit gives way, since the scrubber then gets what it would have passed. To keep the flood's drop instead would cut off the service that the diversion is to save.
+**Fix.** Beside a redirect, the chosen matches are taken out of the folded route again. A chosen limit comes ahead of a redirect, except for the packets of a stricter match that the redirect replaces. The scrubber gets those. At first such a limit [gave way for all of its packets](rate-limit-gave-way-to-a-redirect.md). To keep the flood's drop instead would cut off the service that the diversion is to save.
 
 At first only a redirect of the same destination counted. An independent, model-run test of that fix found that a limit then passed a wider diversion's flood, so wider redirects count too.
 
-**Cost.** A redirect takes a route for each such match, from the free places only. A limit that gives way does so for all of its packets.
+**Cost.** A redirect takes a route for each such match, from the free places only.
 
 **Tests.** `a_chosen_drop_stays_beside_a_redirect`, `a_chosen_rate_limit_stays_beside_a_redirect` and `a_chosen_rate_limit_lets_no_wider`.
-
-## What remains
-
-A limit that gives way may have no route left, and its rule still says `installed`. An independent, model-run test of the fix found that. Before the fix, a limit inside a wider redirect kept its route, and passed the flood unscrubbed up to its rate. The right routes would redirect only the flood's matches ahead of the limit, which was not tried. `known_issue_a_chosen_rate_limit_gives_way` is expected to fail.

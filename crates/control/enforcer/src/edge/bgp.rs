@@ -31,6 +31,7 @@ use floodwall_config::edge::Bgp;
 use floodwall_model::{ClassSet, Filter, Manual, ManualMatch, Match, Mitigation, Selector};
 use floodwall_policy::{outermost, remainder};
 use ipnet::IpNet;
+use itertools::Itertools;
 use tokio::time::Instant;
 
 use self::changes::Change;
@@ -177,7 +178,9 @@ impl Speaker {
         let is_redirected = steps.iter().any(|(safi, _)| *safi == FLOWSPEC);
         let chosen = || filter.ordered().iter().filter(|it| it.action.is_some()).map(|it| it.selector);
         let needs_filter = steps.is_empty() || filter.step() == Mitigation::Divert;
-        let unfiltered = in_filter.find(|(job, selector, _)| match (is_redirected, selector) {
+        let unfiltered = in_filter.find(|(job, selector, gap)| match (is_redirected, selector) {
+            // A rate limit hides the match, and so passes its packets unscrubbed.
+            (true, Some(_)) if gap.reaches_some => true,
             (true, Some(selector)) => chosen().any(|it| it == *selector),
             (true, None) => chosen().any(|it| !(it.classes() & stopped(job)).is_empty()),
             (false, _) => needs_filter && (*job == Job::Spare || !stopped(job).is_empty()),
@@ -233,9 +236,10 @@ impl Edge for Speaker {
         if !delivery.has_terms_of(&self.delivery) {
             self.withheld.clear();
         }
-        for (key, route) in
-            self.held.iter().filter(|(key, route)| key.safi == FLOWSPEC && route.job == Job::Step)
-        {
+        let redirects =
+            self.held.iter().filter(|(key, route)| key.safi == FLOWSPEC && route.job == Job::Step);
+        // A destination's shortest route speaks for it, which is that for all traffic if it has one.
+        for (key, route) in redirects.unique_by(|(_, route)| route.destination) {
             if delivery.hindrance(key, route).is_none_or(|it| it.reaches_some) {
                 self.withheld.remove(&route.destination);
             } else if delivery.could_send(key) && (!self.is_read || delivery.is_in_table(key, route)) {

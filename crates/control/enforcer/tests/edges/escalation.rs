@@ -1,14 +1,16 @@
 //! The routes for each step of a rule.
 
-use floodwall_model::{Class, ClassSet, Escalation, Filter, Manual, Mitigation, Row};
+use floodwall_model::{Action, Class, ClassSet, Escalation, Filter, Manual, Mitigation, Row};
 use floodwall_testkit::Speakers;
 use floodwall_wire::edge::Lacks;
 
 use crate::bgp::{DISCARD, expect};
+use crate::matches::ordered;
 use crate::rig::*;
 
 const BGP: &str = "kind = 'bgp'\napi = '127.0.0.1:50051'";
 const BLACKHOLE: &str = "blackhole = { next_hop_v4 = '192.0.2.66', next_hop_v6 = '100::1' }";
+const REDIRECTED: &str = "ext_community: (generic, 0x8008fbf4, 0x64)";
 const BLACKHOLED: &str = "next_hop: 192.0.2.66; community: (65535,666) (65535,65281)";
 
 fn at(mitigation: Mitigation, target: &str) -> Filter {
@@ -34,6 +36,27 @@ async fn a_redirect_takes_the_place_of_the_filter_and_spares_what_it_spared() {
     rig.install(2, &[at(Mitigation::Blackhole, "10.0.1.0/24")]).await;
     expect(&speakers, &[("flow4 { dst 10.0.1.0/25; proto 17; }", DISCARD)]).await;
     assert_eq!(rig.handle.filters()[0].filter.stopped(), floodwall_model::Protocol::Udp.classes());
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_diverted_flood_is_redirected_ahead_of_a_rate_limit_and_is_pending_with_no_room_for_that() {
+    let speakers = Speakers::start();
+    let mut rig = Rig::start(&format!("{BGP}\nflowspec.redirect = '64500:100'")).await;
+    let diverted = Filter { mitigation: Mitigation::Divert, ..filter("10.0.4.0/24", &[Class::Ntp]) };
+    let host = Filter { classes: ClassSet::NONE, ..filter("10.0.4.7/32", &[]) };
+    let limited = ordered(host, &[("udp", Action::RateLimit { bps: 8000 })]);
+    rig.install(1, std::slice::from_ref(&limited)).await;
+    rig.install(2, &[diverted.clone(), limited]).await;
+    let routes = [
+        ("flow4 { dst 10.0.4.0/24; }", REDIRECTED),
+        ("flow4 { dst 10.0.4.7/32; proto 17; }", "ext_community: (generic, 0x80060000, 0x447a0000)"),
+        ("flow4 { dst 10.0.4.7/32; proto 17; sport 123; }", REDIRECTED),
+    ];
+    expect(&speakers, &routes).await;
+    rig.replan(|policy| policy.budget = 2);
+    expect(&speakers, &routes[..2]).await;
+    until((Some(2), Lacks::Only([diverted.target].into())), || rig.lacks()).await;
 }
 
 #[tokio::test]
@@ -77,7 +100,7 @@ async fn rows_that_have_not_opted_in_are_diverted_by_an_admin_and_leave_anothers
         ..at(Mitigation::Divert, target)
     };
     rig.install(1, &[ordered(Mitigation::Divert)]).await;
-    expect(&speakers, &[("flow4 { dst 10.0.4.0/23; }", "ext_community: (generic, 0x8008fbf4, 0x64)")]).await;
+    expect(&speakers, &[("flow4 { dst 10.0.4.0/23; }", REDIRECTED)]).await;
     rig.commit(2, &[ordered(Mitigation::Filter)]);
     until((Some(2), Lacks::Only([net(target)].into())), || rig.lacks()).await;
     expect(&speakers, &[]).await;

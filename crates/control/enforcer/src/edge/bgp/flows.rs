@@ -20,9 +20,9 @@ pub(super) struct Part {
     /// `None` stands for all traffic.
     pub(super) selector: Option<Selector>,
     pub(super) action: Action,
-    /// It sends the traffic to the scrubbing centre. Its `action` is then the strictest of its filter's.
+    /// It sends the traffic to the scrubbing centre. If it is a whole diversion, its `action` is its filter's strictest.
     pub(super) redirects: bool,
-    /// It is an operator's rate limit that comes ahead of any redirect.
+    /// It comes ahead of all that is more lenient. It is an operator's rate limit, or a diverted flood's own match.
     pub(super) stays_ahead: bool,
 }
 
@@ -104,16 +104,24 @@ impl Part {
         if self.redirects { Verb::Redirect } else { Verb::Allow(self.action.allowed_bps()) }
     }
 
+    /// Whether it redirects all that nothing else takes.
+    fn is_diversion(self) -> bool {
+        self.redirects && !self.stays_ahead
+    }
+
+    /// The stricter is the less. A diverted flood's match keeps the turn that it had while it filtered.
+    fn turn(self) -> (u64, Verb) {
+        (if self.is_diversion() { u64::MAX } else { self.action.allowed_bps() }, self.verb())
+    }
+
     fn is_stricter_than(self, other: Self) -> bool {
-        self.verb() < other.verb()
+        if !other.is_diversion() {
+            return self.turn() < other.turn();
+        }
+        !self.redirects
             && (self.stays_ahead
                 || self.action == Action::Drop
                 || self.action.allowed_bps() < other.action.allowed_bps())
-    }
-
-    /// Whether it lets packets through that another would stop.
-    pub(super) fn shields(self, other: Self) -> bool {
-        other.action.allowed_bps() < self.action.allowed_bps() && self.within(other).is_some()
     }
 
     /// The part of it that another hits too.
@@ -134,10 +142,10 @@ pub(super) fn flows(own: &[Part], wider: &[Part]) -> Vec<Flow> {
 /// The same, or `None` if they come to more than so many matches.
 pub(super) fn at_most(most: usize, own: &[Part], wider: &[Part]) -> Option<Vec<Flow>> {
     // Each with whether a stricter route must come ahead of it.
-    let mut routes = BTreeMap::<Option<Selector>, (Verb, bool)>::new();
+    let mut routes = BTreeMap::<Option<Selector>, (Part, bool)>::new();
     let mut open = own.to_vec();
     while let Some(part) = open.pop() {
-        if routes.get(&part.selector).is_some_and(|(verb, _)| *verb <= part.verb()) {
+        if routes.get(&part.selector).is_some_and(|(held, _)| held.turn() <= part.turn()) {
             continue;
         }
         let stricter = own.iter().chain(wider).filter(|other| other.is_stricter_than(part));
@@ -147,7 +155,7 @@ pub(super) fn at_most(most: usize, own: &[Part], wider: &[Part]) -> Option<Vec<F
         } else if let Some(pieces) = shared.iter().find_map(|shared| cut(part.selector?, shared.selector?)) {
             open.extend(pieces.map(|piece| Part { selector: Some(piece), ..part }));
         } else {
-            routes.insert(part.selector, (part.verb(), !shared.is_empty()));
+            routes.insert(part.selector, (part, !shared.is_empty()));
             open.extend(shared);
         }
         if routes.len() > most {
@@ -160,7 +168,8 @@ pub(super) fn at_most(most: usize, own: &[Part], wider: &[Part]) -> Option<Vec<F
     };
     let flow = |verb, selectors| Flow { selectors, verb, avoids_trusted: false };
     let (mut flows, mut ports) = (Vec::new(), BTreeMap::<Verb, Vec<_>>::new());
-    for (selector, (verb, yields)) in routes {
+    for (selector, (part, yields)) in routes {
+        let verb = part.verb();
         match selector.filter(|it| is_port(it) && !yields) {
             Some(port) => ports.entry(verb).or_default().push(port),
             None => flows.push(flow(verb, selector.into_iter().collect_vec())),

@@ -454,13 +454,12 @@ impl Table<'_> {
                     .any(|it| it.target() == target && it.part.redirects && !self.is_withheld(it))
         };
         let parts = [&own, &wider].map(|all| self.parts(all.iter().copied()));
-        // The floods' matches that a redirect takes the place of.
+        // The floods' matches that a redirect takes the place of. A more lenient rate limit would pass their packets
+        // unscrubbed, so those are redirected ahead of it.
         let replaced = parts.iter().flatten().filter(|&&(target, part)| {
             !part.redirects && is_redirected(target) && !self.is_firm(target, part)
         });
-        let replaced = replaced.map(|(_, part)| *part).collect_vec();
-        // A chosen rate limit comes ahead of a redirect, unless such a flood would then pass unscrubbed.
-        let shields = |part: Part| !part.redirects && replaced.iter().any(|flood| part.shields(*flood));
+        let replaced = replaced.map(|&(_, part)| Part { redirects: true, stays_ahead: true, ..part });
         let live = |&(target, part): &(IpNet, Part)| {
             let left = match part.redirects {
                 true => Vec::from_iter(redirecting.then_some(part)),
@@ -472,9 +471,6 @@ impl Table<'_> {
             left.into_iter().map(move |it| Part { stays_ahead: is_chosen_limit(it), ..it })
         };
         let [own, wider] = parts.each_ref().map(|all| all.iter().flat_map(live));
-        self.overlaps.flows(
-            own.filter(|it| !(it.stays_ahead && shields(*it))).collect(),
-            wider.map(|it| Part { stays_ahead: it.stays_ahead && !shields(it), ..it }).collect(),
-        )
+        self.overlaps.flows(own.collect(), wider.chain(replaced).collect())
     }
 }

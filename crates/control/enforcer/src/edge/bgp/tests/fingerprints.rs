@@ -162,14 +162,63 @@ fn a_chosen_rate_limit_lets_no_wider_diversions_flood_through() {
 }
 
 #[test]
-#[should_panic(expected = "the limit is lost")]
-fn known_issue_a_chosen_rate_limit_gives_way_only_for_the_diverted_floods_packets() {
+fn a_chosen_rate_limit_gives_way_only_for_the_diverted_floods_packets() {
     let mut bench = Bench::new(100);
     bench.put(Filter { mitigation: Mitigation::Divert, ..by_lengths(net("10.1.0.0/24"), &[300]) });
     bench.put(ordered(filter(host(1), &[]), "udp", Some(Action::RateLimit { bps: 8000 }), 2));
     let verdict = |length| bench.router().verdict(Packet { length, ..Packet::to("10.1.0.1") });
     assert_eq!(verdict(300), Verdict::Redirect);
-    assert_eq!(verdict(200), Verdict::Allow(8000), "the limit is lost");
+    assert_eq!(verdict(200), Verdict::Allow(8000));
+}
+
+/// Three nested filters, each with a fingerprint, two orders and one of these steps.
+fn any_ordered_nest(dice: &mut Dice, budget: usize, steps: &[Mitigation]) -> Bench {
+    let mut bench = Bench::new(budget);
+    for target in ["10.1.0.0/24", "10.1.0.0/31", "10.1.0.1/32"] {
+        let flood = [(); 2].map(|()| dice.any_match().selector.to_string());
+        let mut new = Filter {
+            action: dice.action(),
+            mitigation: dice.pick(steps),
+            ..matching(net(target), &[&flood[0], &flood[1]])
+        };
+        for Match { selector, action } in [dice.any_match(), dice.any_match()] {
+            new = ordered(new, &selector.to_string(), Some(action), 0);
+        }
+        bench.put(new);
+    }
+    bench
+}
+
+#[test]
+fn a_redirect_takes_from_a_rate_limit_just_the_packets_of_a_stricter_diverted_flood() {
+    for seed in 0..300 {
+        let dice = &mut Dice(seed);
+        let bench = any_ordered_nest(dice, 100_000, &[Mitigation::Filter, Mitigation::Divert]);
+        let (mut chosen, mut automatic, mut diverted) = (Vec::new(), Vec::new(), Vec::new());
+        for filter in bench.filters.values() {
+            chosen.extend(filter.manual_matches());
+            let floods = if filter.step() == Mitigation::Divert { &mut diverted } else { &mut automatic };
+            floods.extend(filter.matches().skip(filter.ordered().len()));
+        }
+        let (router, is_diverted) =
+            (bench.router(), bench.filters.values().any(|it| it.step() == Mitigation::Divert));
+        for _ in 0..200 {
+            let packet = Packet { dst: host(1).addr(), ..dice.any_packet() };
+            let [chosen, automatic, diverted] =
+                [&chosen, &automatic, &diverted].map(|it| packet.allowance(it).unwrap_or(u64::MAX));
+            let is_right = match router.verdict(packet) {
+                Verdict::Pass => !is_diverted && chosen.min(automatic) == u64::MAX,
+                Verdict::Allow(bps) => bps <= diverted && bps == chosen.min(automatic),
+                // An automatic rate limit may give way to it.
+                Verdict::Redirect => {
+                    is_diverted && automatic > 0 && (diverted < chosen || chosen == u64::MAX)
+                }
+            };
+            assert!(is_right, "seed {seed}: {:?} for {packet:?}", router.verdict(packet));
+        }
+        // This asserts that the routes keep within a budget that is short.
+        Bench { budget: 1 + dice.below(40), ..bench }.fit();
+    }
 }
 
 #[test]
