@@ -6,6 +6,12 @@
 
 **Cause.** An automatic blackhole's FlowSpec routes are only its flood's matches, and a router applies FlowSpec before it looks up the blackhole route.
 
-**Fix.** None has been tried. It takes a further route for the host that comes and goes with the wider redirect, and no flood passes meanwhile.
+**Fix.** Where a blackhole and a redirect overlap, the narrower destination gets one route that drops all traffic, in place of its other routes. That also mends the reverse, in which a redirected host took its traffic out of a wider blackhole. A diversion by a unicast route already gave way there. An edge that has no blackhole routes goes on filtering only the flood.
 
-**Tests.** `known_issue_a_wider_redirect_takes_nothing` is expected to fail.
+A route with no action would leave the packets to the blackhole route. But a router that lacks that route would then pass the wider flood unscrubbed.
+
+If a full edge has no place for the blackholed rule's filter, the redirect still takes its traffic, and the rule is now `pending`.
+
+**Cost.** It takes no place, since the route has one of the filter's own. A host that is diverted inside a blackhole is no longer scrubbed.
+
+**Tests.** `a_wider_redirect_takes_nothing` and `however_they_nest_no_redirect`, which also holds that nothing outside a blackhole changes. `a_blackhole_in_a_redirect` runs GoBGP and BIRD.

@@ -153,7 +153,13 @@ impl Speaker {
     }
 
     /// `None` if every router has been sent all that the filter calls for.
-    fn lack(&self, filter: &Arc<Filter>, gaps: &Gaps, terms: Terms<'_>) -> Option<Lack> {
+    fn lack(
+        &self,
+        filter: &Arc<Filter>,
+        gaps: &Gaps,
+        redirects: &BTreeSet<IpNet>,
+        terms: Terms<'_>,
+    ) -> Option<Lack> {
         let flowspec = self.settings.flowspec.as_ref();
         let pieces = flowspec.map(|_| remainder(filter.target, &filter.except)).unwrap_or_default();
         let redirected = flowspec.into_iter().flat_map(|it| room::redirected(filter, terms, it));
@@ -177,7 +183,13 @@ impl Speaker {
         // all but the matches whose action an operator chose.
         let is_redirected = steps.iter().any(|(safi, _)| *safi == FLOWSPEC);
         let chosen = || filter.ordered().iter().filter(|it| it.action.is_some()).map(|it| it.selector);
-        let needs_filter = steps.is_empty() || filter.step() == Mitigation::Divert;
+        // A blackhole does need its filter to keep its packets from another rule's redirect.
+        let meets_a_redirect = |piece: &IpNet| {
+            redirects.range(piece..).next().is_some_and(|it| piece.contains(it))
+                || std::iter::successors(piece.supernet(), IpNet::supernet).any(|it| redirects.contains(&it))
+        };
+        let needs_filter =
+            steps.is_empty() || filter.step() == Mitigation::Divert || pieces.iter().any(meets_a_redirect);
         let unfiltered = in_filter.find(|(job, selector, gap)| match (is_redirected, selector) {
             // A rate limit hides the match, and so passes its packets unscrubbed.
             (true, Some(_)) if gap.reaches_some => true,
@@ -212,6 +224,10 @@ impl Speaker {
     }
 }
 
+fn redirects(routes: &Routes) -> impl Iterator<Item = (&Key, &Route)> {
+    routes.iter().filter(|(key, route)| key.safi == FLOWSPEC && route.job == Job::Step)
+}
+
 /// A filter that has these of its matches and no others.
 fn with_only(filter: &Filter, left: &[Match]) -> Filter {
     let classes = left.iter().fold(ClassSet::NONE, |all, it| all | it.selector.classes());
@@ -236,10 +252,8 @@ impl Edge for Speaker {
         if !delivery.has_terms_of(&self.delivery) {
             self.withheld.clear();
         }
-        let redirects =
-            self.held.iter().filter(|(key, route)| key.safi == FLOWSPEC && route.job == Job::Step);
         // A destination's shortest route speaks for it, which is that for all traffic if it has one.
-        for (key, route) in redirects.unique_by(|(_, route)| route.destination) {
+        for (key, route) in redirects(&self.held).unique_by(|(_, route)| route.destination) {
             if delivery.hindrance(key, route).is_none_or(|it| it.reaches_some) {
                 self.withheld.remove(&route.destination);
             } else if delivery.could_send(key) && (!self.is_read || delivery.is_in_table(key, route)) {
@@ -280,8 +294,9 @@ impl Edge for Speaker {
         let outranked = rivals.filter_map(|key| key.destination().filter(|it| *key == Key::to(*it)));
         let withheld = self.withheld.iter().copied().chain(outranked).collect();
         self.overlaps.begin_round();
+        let can_blackhole = self.settings.blackhole.is_some();
         let fit = |filters: &Filters| {
-            let fitted = room::fit(filters, terms, flowspec, &withheld, &self.overlaps);
+            let fitted = room::fit(filters, terms, flowspec, can_blackhole, &withheld, &self.overlaps);
             (routes::flowspec(&fitted.flows, terms, flowspec), fitted)
         };
         let (mut forms, (mut routes, mut fitted)) = (filters.clone(), fit(filters));
@@ -343,9 +358,12 @@ impl Edge for Speaker {
                 (Job::Filter(part.classes()), part.selector, Hindrance { reaches_some: true, ..spent() });
             gaps.entry((Some(*target), FLOWSPEC, *piece)).or_default().push(gap);
         }
+        let redirects = redirects(&self.wanted).map(|(_, route)| route.destination).collect();
         let in_doubt = filters.iter().filter(|_| !gaps.is_empty());
         in_doubt
-            .filter_map(|(target, filter)| Some((*target, self.lack(self.form(filter), &gaps, terms)?)))
+            .filter_map(|(target, filter)| {
+                Some((*target, self.lack(self.form(filter), &gaps, &redirects, terms)?))
+            })
             .collect()
     }
 

@@ -61,6 +61,26 @@ async fn a_diverted_flood_is_redirected_ahead_of_a_rate_limit_and_is_pending_wit
 
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
+async fn a_blackhole_in_a_redirect_drops_all_by_flowspec_and_is_pending_with_no_room_for_that() {
+    let speakers = Speakers::start();
+    let mut rig = Rig::start(&format!("{BGP}\nflowspec.redirect = '64500:100'\n{BLACKHOLE}")).await;
+    let both = [at(Mitigation::Divert, "10.0.4.0/24"), at(Mitigation::Blackhole, "10.0.4.7/32")];
+    let routes = [
+        ("10.0.4.7/32", BLACKHOLED),
+        ("flow4 { dst 10.0.4.0/24; }", REDIRECTED),
+        ("flow4 { dst 10.0.4.7/32; }", DISCARD),
+    ];
+    rig.install(1, &both).await;
+    expect(&speakers, &routes).await;
+    rig.replan(|policy| policy.budget = 1);
+    expect(&speakers, &routes[..2]).await;
+    until((Some(1), Lacks::Only([both[1].target].into())), || rig.lacks()).await;
+    rig.install(2, &both[1..]).await;
+    expect(&speakers, &[routes[0], ("flow4 { dst 10.0.4.7/32; proto 17; }", DISCARD)]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
 async fn a_covering_prefix_is_announced_while_any_target_in_it_is_diverted_and_no_blackhole_holds_it() {
     let speakers = Speakers::start();
     let divert =

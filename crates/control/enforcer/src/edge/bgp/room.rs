@@ -19,7 +19,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_config::edge::Flowspec;
-use floodwall_model::{Class, ClassSet, Filter, Grant, Match, Mitigation, Selector};
+use floodwall_model::{Action, Class, ClassSet, Filter, Grant, Match, Mitigation, Selector};
 use floodwall_policy::remainder;
 use ipnet::IpNet;
 use itertools::Itertools;
@@ -88,13 +88,15 @@ pub(super) fn fit(
     filters: &Filters,
     terms: Terms<'_>,
     flowspec: &Flowspec,
+    can_blackhole: bool,
     withheld: &BTreeSet<IpNet>,
     overlaps: &Overlaps,
 ) -> Fitted {
     let (mut spare, firm): (Vec<_>, Vec<_>) =
         claims(filters, terms, flowspec).into_iter().partition(|claim| claim.part.redirects);
     let (stacks, lenient, refined) = Default::default();
-    let mut table = Table { filters, terms, flowspec, withheld, overlaps, stacks, lenient, refined };
+    let mut table =
+        Table { filters, terms, flowspec, can_blackhole, withheld, overlaps, stacks, lenient, refined };
     // By ordinary claims, and by large ones.
     let mut used = [0, 0];
     let room = |[ordinary, large]: [usize; 2], claim: &Claim| {
@@ -267,6 +269,7 @@ struct Table<'a> {
     filters: &'a Filters,
     terms: Terms<'a>,
     flowspec: &'a Flowspec,
+    can_blackhole: bool,
     withheld: &'a BTreeSet<IpNet>,
     overlaps: &'a Overlaps,
     stacks: BTreeMap<IpNet, Stack>,
@@ -435,7 +438,23 @@ impl Table<'_> {
         together.fold(apart, usize::max)
     }
 
+    /// Whether a redirect could take a destination's packets from a blackhole, which routers look up after FlowSpec.
+    fn escapes_a_blackhole(&self, piece: IpNet) -> bool {
+        let blackholes = |claim: &Claim| {
+            self.can_blackhole && self.filters[&claim.target()].step() == Mitigation::Blackhole
+        };
+        let around = || std::iter::successors(Some(piece), IpNet::supernet).flat_map(|it| self.at(it));
+        self.at(piece).any(|claim| claim.part.is_lenient() || blackholes(claim))
+            && around().any(blackholes)
+            && around().any(|claim| claim.part.redirects && !self.is_withheld(claim))
+    }
+
     fn flows(&self, piece: IpNet, redirecting: bool) -> Option<Vec<Flow>> {
+        // One route stands for all of its claims, so it always has a place.
+        if redirecting && self.escapes_a_blackhole(piece) {
+            let all = Part { selector: None, action: Action::Drop, redirects: false, stays_ahead: false };
+            return Some(flows(&[all], &[]));
+        }
         let around = piece.supernet().filter(|_| self.at(piece).any(|claim| claim.part.is_lenient()));
         let own: Vec<_> = self.at(piece).collect();
         // A redirect only takes free places, and so pays for its repetitions itself.

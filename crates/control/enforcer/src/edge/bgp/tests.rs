@@ -70,7 +70,9 @@ impl Bench {
     fn fit(&self) -> (Fitted, Routes) {
         let terms = self.terms();
         let flowspec = self.settings.flowspec.as_ref().unwrap();
-        let mut fitted = room::fit(&self.filters, terms, flowspec, &self.withheld, &Overlaps::default());
+        let can_blackhole = self.settings.blackhole.is_some();
+        let mut fitted =
+            room::fit(&self.filters, terms, flowspec, can_blackhole, &self.withheld, &Overlaps::default());
         for (_, flows) in fitted.flows.iter_mut().filter(|(piece, _)| fitted.cut.contains(piece)) {
             *flows = flows.drain(..).map(Flow::avoiding_trusted).collect();
         }

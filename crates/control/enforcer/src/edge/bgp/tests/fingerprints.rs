@@ -221,14 +221,39 @@ fn a_redirect_takes_from_a_rate_limit_just_the_packets_of_a_stricter_diverted_fl
     }
 }
 
+const BLACKHOLE: &str = "next_hop_v4 = '192.0.2.66'\nnext_hop_v6 = '100::1'";
+
 #[test]
-#[should_panic(expected = "the redirect takes it")]
-fn known_issue_a_wider_redirect_takes_nothing_from_a_blackhole() {
-    let mut bench = Bench::new(100);
-    bench.put(Filter { mitigation: Mitigation::Divert, ..filter(net("10.1.0.0/24"), &[Class::Udp]) });
-    bench.put(Filter { mitigation: Mitigation::Blackhole, ..filter(host(1), &[Class::Udp]) });
-    let other = Packet { protocol: Protocol::Tcp, ..Packet::to("10.1.0.1") };
-    assert_ne!(bench.router().verdict(other), Verdict::Redirect, "the redirect takes it");
+fn a_wider_redirect_takes_nothing_from_a_blackhole_and_needs_no_place_for_that() {
+    for (blackhole, due) in [(Some(BLACKHOLE), Verdict::Allow(0)), (None, Verdict::Redirect)] {
+        let mut bench = Bench::new(2);
+        bench.settings.blackhole = blackhole.map(|it| toml::from_str(it).unwrap());
+        bench.put(Filter { mitigation: Mitigation::Divert, ..filter(net("10.1.0.0/24"), &[Class::Udp]) });
+        bench.put(Filter { mitigation: Mitigation::Blackhole, ..filter(host(1), &[Class::Udp]) });
+        let verdict = |to| bench.router().verdict(Packet { protocol: Protocol::Tcp, ..Packet::to(to) });
+        assert_eq!(["10.1.0.1", "10.1.0.2"].map(verdict), [due, Verdict::Redirect]);
+    }
+}
+
+#[test]
+fn however_they_nest_no_redirect_takes_a_blackholes_packets_and_no_others_are_dropped_for_that() {
+    for seed in 0..1000 {
+        let (mut bench, dice) = (Bench::new([8, 1000][seed as usize % 2]), &mut Dice(seed));
+        for _ in 0..6 {
+            let mitigation = dice.pick(&[Mitigation::Filter, Mitigation::Divert, Mitigation::Blackhole]);
+            bench.put(Filter { action: dice.action(), mitigation, ..any_filter(dice) });
+        }
+        let without = bench.router();
+        bench.settings.blackhole = Some(toml::from_str(BLACKHOLE).unwrap());
+        let (router, is_short) = (bench.router(), !bench.fit().0.waiting.is_empty());
+        for packet in packets().filter(|_| !is_short) {
+            let is_right = match bench.around(packet).any(|it| it.step() == Mitigation::Blackhole) {
+                true => router.verdict(packet) != Verdict::Redirect,
+                false => router.verdict(packet) == without.verdict(packet),
+            };
+            assert!(is_right, "seed {seed}: {packet:?}");
+        }
+    }
 }
 
 #[test]
