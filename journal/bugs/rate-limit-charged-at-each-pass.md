@@ -32,3 +32,7 @@ An independent, model-run test of the last form found two worse bugs on a machin
 - A saved `nft list ruleset` no longer loaded, and the operator's own firewall failed with it. The set is listed by the names of interfaces, which may not exist at boot (2 of 2 runs). A set of tokens that traffic has used is refused with "limit burst must be > 0".
 
 The first could be mended by the order of the batch. The second comes from how nft lists such sets, so another attempt must do without them.
+
+## A named limit for each later pass, which was only measured
+
+Without sets, each rate limit takes a named limit and two rules for each later interface. Such a table was written by a script, for 100 guests' bridges, on a busy machine. With 30 rate limits nft listed it in 0.6 s, and with 300 in 6.3 s. Today's form lists 3,000 in 0.8 s. The enforcer lists its table every second and gives up after 8 s, so one storm would stop it from blocking on the very hosts that the fix is for. It was not built.
