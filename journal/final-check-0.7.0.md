@@ -16,7 +16,7 @@ All runs shared one machine with 32 cores, and at first also with the whole test
 | `upgrade` from 0.6.0 | 60602 | **Failed.** The window in which the replicas were starting was refused 105 times. |
 | `chance` | 60602 | **Failed.** One of 290 first filters left 1.5 times the limit, for under 0.9 s. No innocent host was blocked. 0.6.0 passed one run. |
 
-`check.py` gave 97,931 breaches for that record. All but the 43 are its own faults, since it takes no target to be flooded twice, and the latest 1,000 attacks for all of them. So the final form of the early attack records was not judged.
+`check.py` gave 97,931 breaches for that record. All but the 43 are its own faults, since it takes no target to be flooded twice, and the latest 1,000 attacks for all of them. So the final form of the early attack records was not judged. The scripts [have been mended](bugs/long-runs-were-misjudged.md) since.
 
 The two soaks showed these, and none was traced.
 

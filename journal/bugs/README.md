@@ -822,6 +822,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A late end kept its request's date for hooks, and when no edge was heard](late-end-with-no-edge-heard.md)
 - [A flood that returned to a kept rule had no time to block](returned-flood-had-no-time-to-block.md)
 - [A soak found a customer's attacks in two incidents](soak-took-namesakes-for-one-customer.md)
+- [The load script's checker misjudged long runs](long-runs-were-misjudged.md)
 - [Pages and the audit log said false things of rules and tokens](false-words-on-rules-and-tokens.md)
 - [A withdrawal that commits late cuts its record short](late-withdrawal-cuts-the-record.md)
 - [An alarm's time overflowed a subtraction](alarm-time-overflowed.md)

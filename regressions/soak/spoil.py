@@ -1,12 +1,13 @@
 """Shows that check.py can fail.   usage: python3 spoil.py DIR
 
-DIR is a record with no breach. Each copy of it is spoiled in one way, and the checker must name the promise that this breaks.
+Each copy of the record in DIR is spoiled in one way, and the checker must find more breaches of the promise that this breaks.
 """
 
 import copy
 import glob
 import json
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -58,14 +59,29 @@ def lost_event(lines):
     lines[:] = [it for it in lines if it["id"] != lost]
 
 
-SPOILS = [(nothing, "hook", "breaches of"), (wrong_window, "clients-traffic", "a complete total is not the truth"),
+def lost_first_attack(lines):
+    [it for it in answers(lines, "last-attacks") if not it["unheard"]][-1]["attacks"][-20:] = []
+
+
+def wrong_first_attacks(lines):
+    for record in sorted(answers(lines, "last-attack"), key=lambda it: it["detected_at"])[:60]:
+        record["totals"]["dropped"] = {"packets": 10**12, "bytes": 10**14}
+
+
+def wrong_protocol(lines):
+    [rule for it in answers(lines, "rules") for rule in it["rules"] if rule["state"] == "installed" and not rule["orders"]][-1]["matches"].append({"protocol": "gre"})
+
+
+SPOILS = [(wrong_window, "clients-traffic", "a complete total is not the truth"),
           (unsaved_minute, "clients-traffic", "a saved minute is unsaved"), (lost_write, "clients-ledger", "an acknowledged write is lost"),
           (stale_read, "clients-ledger", "a read of tokens is old"), (dead_token, "clients-ledger", "expired token was taken"),
-          (false_filter, "edges", "a false filter"), (leaked_name, "clients-traffic", "what it must withhold"), (lost_event, "hook", "out of order or missing")]
+          (false_filter, "edges", "a false filter"), (leaked_name, "clients-traffic", "what it must withhold"), (lost_event, "hook", "out of order or missing"),
+          (lost_first_attack, "clients-ledger", "an attack's record is gone"), (wrong_first_attacks, "clients-ledger", "more drops than the edges reported"),
+          (wrong_protocol, "clients-ledger", "the wrong protocols")]
 
 
-def is_judged_rightly(case):
-    spoil, name, words = case
+def judge(case):
+    spoil, name, _ = case
     lines = load(sys.argv[1], name)
     spoil(lines)
     with tempfile.TemporaryDirectory() as folder:
@@ -75,11 +91,27 @@ def is_judged_rightly(case):
             if not path.endswith(f"/{name}.jsonl"):
                 os.symlink(path, f"{folder}/{os.path.basename(path)}")
         done = subprocess.run([sys.executable, check.__file__, folder], capture_output=True, text=True)
-    is_right = words in done.stdout and done.returncode == (spoil is not nothing)
-    print("right:" if is_right else "WRONG:", spoil.__name__, "->", words, flush=True)
-    return is_right
+    total = re.search(r"(?m)^(\d+) breaches of", done.stdout)
+    assert total and done.returncode == (total[1] != "0"), done.stderr
+    return done.stdout
+
+
+def breaches(report, words):
+    return sum(map(int, re.findall(rf"(?m)^\S.*{words}.* \((\d+)\)$", report)))
+
+
+def main():
+    missed = 0
+    with ProcessPoolExecutor(3) as pool:
+        reports = pool.map(judge, [(nothing, "hook", ""), *SPOILS])
+        unspoiled = next(reports)
+        print("unspoiled:", unspoiled.splitlines()[-1], flush=True)
+        for (spoil, _, words), report in zip(SPOILS, reports):
+            is_caught = breaches(report, words) > breaches(unspoiled, words)
+            print("right:" if is_caught else "WRONG:", spoil.__name__, "->", words, flush=True)
+            missed += not is_caught
+    return missed
 
 
 if __name__ == "__main__":
-    with ProcessPoolExecutor(3) as pool:
-        sys.exit(not all(list(pool.map(is_judged_rightly, SPOILS))))
+    sys.exit(main())

@@ -9,6 +9,17 @@ from .record import LIMIT, Record, packets
 from .tally import NEVER, ZERO
 
 
+def seconds_of(record):
+    """The first and last second of a record's curve. A long one has several seconds to a point."""
+    return record["curve"][0]["epoch"], record["curve"][-1]["epoch"] + record["step"] - 1
+
+
+def gave_way(record):
+    """An alert for a built-in limit is one attack with the rule that replaces it within a second."""
+    return (record["origin"] == "alert" and "nobody chose the limit" in record["reason"] and (record["ended_because"] or "").startswith("replaced by rule")
+            and record["ended_at"] - record["acknowledged_at"] < 1000)
+
+
 class Attacks(Record):
     def attacks(self):
         first_seen, incident_of = {}, {}
@@ -17,15 +28,16 @@ class Attacks(Record):
             self.expect(len(shown) == len(call["answer"]["attacks"]), "U4 R1: an attack is listed twice", call["sent"], call["at"])
             if not call["answer"]["unheard"]:
                 for (where, rule_id), at in first_seen.items():
-                    self.expect(where != scope or at > call["sent"] - 10 or rule_id in shown, "U4 N8: an attack's record is gone", call["sent"], (call["at"], rule_id))
-                for rule_id, rule in self.ended.items():
-                    if rule["ended_at"] / 1000 < call["sent"] - 15 and rule_id in shown and self.can_commit(call["sent"] - 15, call["got"]):
+                    if where == scope or call["op"] == "last-attacks":
+                        self.expect(at > call["sent"] - 10 or rule_id in shown, "U4 N8: an attack's record is gone", call["sent"], (call["at"], rule_id))
+                for rule_id, rule in self.ended.items() if self.can_commit(call["sent"] - 15, call["got"]) else ():
+                    if rule["ended_at"] / 1000 < call["sent"] - 15 and rule_id in shown:
                         self.expect(shown[rule_id]["ended_at"], "U4: an ended rule's record goes on", call["sent"], (call["at"], shown[rule_id]))
             for rule_id, it in shown.items():
                 first_seen.setdefault((scope, rule_id), call["got"])
                 if it["incident"]:
                     self.expect(incident_of.setdefault(rule_id, it["incident"]) == it["incident"], "I1: an attack changed its incident", call["sent"], (call["at"], it["id"], it["target"], incident_of[rule_id], it["incident"]))
-        for call in (call for call in self.calls if call["op"] == "attack"):
+        for call in (call for call in self.calls if call["op"] in ("attack", "last-attack")):
             self.expect(call["code"] != 404, "A3 U4: an attack that was listed is a 404", call["sent"], (call["at"], call["path"]))
         records = {}
         for call in self.ok("last-attack"):
@@ -49,16 +61,17 @@ class Attacks(Record):
         return self.keeps_ended_filter(edge, [target], epoch - 1, epoch + 1)
 
     def record(self, record, at, where, is_last, records):
-        flood, totals, is_alert = self.by_target.get(record["target"]), record["totals"], record["id"][0] != "r"
-        if not flood or not record["curve"] or record["step"] != 1:
+        if record["target"] not in self.by_target or not record["curve"]:
             return
+        totals, is_alert, (first, last) = record["totals"], record["id"][0] != "r", seconds_of(record)
+        flood = self.flood_between(record["target"], first - 1, last + 1 if record["ended_at"] else max(last + 1, at))
         key = record["target"] if flood["kind"] in ("carpet", "unlisted", "outbound") else record["target"].split("/")[0]
         tally = lambda epoch: self.truth.get(epoch, {"offered": {}})["offered"].get(key, ZERO)
         story = lambda *more: (where, record["id"], record["target"], self.story(flood), *more)
         siblings = [it for it in records.values() if it["target"] == record["target"] and it["id"] != record["id"]]
-        spans = [(it["curve"][0]["epoch"], it["curve"][-1]["epoch"]) for it in siblings if it["curve"]]
+        spans = [seconds_of(it) for it in siblings if it["curve"]]
         is_shared = lambda epoch: any(a - 1 <= epoch <= b + 1 for a, b in spans)
-        if flood["kind"] not in ("unlisted", "outbound"):
+        if flood["kind"] not in ("unlisted", "outbound") and record["step"] == 1:
             host = flood["hosts"][0] if flood["kind"] != "total" else key
             for point in (it for it in record["curve"] if self.is_prompt(it["epoch"]) and it["epoch"] in self.truth):
                 true = self.true_rows(point["epoch"], 1, "subnet" if flood["kind"] == "carpet" else "host").get(key, ZERO)[1]
@@ -68,7 +81,6 @@ class Attacks(Record):
                     self.expect(packets(point["seen"]) >= true - flood["pps"] * 0.01, "U4 U6: a curve's point is low and says it is complete", at, shown)
                 if true and packets(point["seen"]):
                     self.expect(self.owner(point["epoch"], host)[1] == record["customer"], "I13 T3: a record has another owner's second", at, shown)
-        first, last = record["curve"][0]["epoch"], record["curve"][-1]["epoch"]
         epochs, usual = range(first - 1, (last if record["ended_at"] else max(last, int(at))) + 3), 0.2 * LIMIT
         if any(self.truth.get(it, {"late": 0})["late"] > 0.05 and tally(it)[0] > usual for it in epochs):
             return
@@ -80,7 +92,7 @@ class Attacks(Record):
                  and (post["sent"] < (record["ended_at"] or NEVER) / 1000 + 1 or self.is_of_ended_filter(post["edge"], record["target"], int(post["sent"])))]
         most = sum(post["drops"][record["target"]][0] for post in posts if post["code"] != -1)
         self.expect(packets(totals["dropped"]) <= most * 1.02, "U6: a record has more drops than the edges reported", at, lambda: story(totals, most))
-        if not record["ended_at"] or self.suppressions[record["target"]] or any(it["id"].split(".")[0] == record["id"].split(".")[0] for it in siblings):
+        if not record["ended_at"] or self.is_meddled_with(flood, record["target"]) or any(it["id"].split(".")[0] == record["id"].split(".")[0] for it in siblings):
             return
         sure = sum(post["drops"][record["target"]][0] for post in posts if post["code"] in (200, 204) and record["detected_at"] / 1000 < post["sent"] < record["ended_at"] / 1000 - 2)
         self.expect(is_alert or packets(totals["dropped"]) >= 0.95 * sure or not totals["dropped_complete"], "U6 I15: drops are low and say they are complete", at, lambda: story(totals, sure))
@@ -105,7 +117,7 @@ class Attacks(Record):
         attacks, end = self.ok("last-attacks")[0]["answer"]["attacks"], self.run["end"]
         by_customer = collections.defaultdict(list)
         for it in sorted((it for it in attacks if it["id"] in records and it["origin"] != "operator"), key=lambda it: it["detected_at"]):
-            if self.expect(it["incident"] or self.by_target.get(it["target"], {}).get("ordered"), "I5: an attack has no incident", it["detected_at"] / 1000, it) and it["incident"]:
+            if self.expect(it["incident"] or self.flood_at(it["target"], it["detected_at"] / 1000).get("ordered"), "I5: an attack has no incident", it["detected_at"] / 1000, it) and it["incident"]:
                 by_customer[it["customer"]].append(it)
         for own in by_customer.values():
             for n, it in enumerate(own[1:], 1):
@@ -117,7 +129,8 @@ class Attacks(Record):
                 self.expect({it["customer"] for it in own} == {incident["customer"]}, "I1 I13: an incident has another customer's attacks", end, (incident, own))
                 # A rule that came from another owner, or from an operator, counts only if it met a flood.
                 summary = incident["summary"]
-                sure = [it for it in own if "." not in it["id"] and it["origin"] != "operator" or packets(it["totals"]["peak"]) > 2 * self.by_target.get(it["target"], {"limit": NEVER})["limit"]]
+                sure = [it for it in own if "." not in it["id"] and it["origin"] != "operator" or packets(it["totals"]["peak"]) > 2 * self.flood_at(it["target"], it["detected_at"] / 1000).get("limit", NEVER)]
+                sure = [it for it in sure if not (it["id"] in records and gave_way(records[it["id"]]))]
                 self.expect(len(sure) <= summary["attacks"] + summary["outbound"] <= len(own), "I1 I5: an incident does not count its attacks", end, (call["at"], incident, [it["id"] for it in own]))
                 if incident["ended_at"] and incident["ended_at"] / 1000 < end - 10 and not summary["outbound"]:
                     volume = [sum(packets(it["totals"]["volume"]) for it in some) for some in (sure, own)]

@@ -10,6 +10,7 @@ from .record import (
     Record,
     is_hit,
     ordered_ports,
+    shapes_of,
 )
 from .tally import NEVER
 
@@ -31,20 +32,25 @@ class Floods(Record):
             self.expect(len({rule["target"] for rule in live}) == len(live), "B17 R1: two rules for a target", call["sent"], "")
             blocking = set()
             for rule in (rule for rule in live if rule["customer"] != "ops"):
-                flood, own = self.by_target.get(rule["target"]), [it for it in rule["matches"] if not ordered_ports([it])]
+                flood, own = self.flood_at(rule["target"], call["got"]), [it for it in rule["matches"] if not ordered_ports([it])]
                 if not own or not self.expect(flood and flood["kind"] not in ALERTS and any(a < call["got"] for a, _ in flood["spans"]), "D5 D6 D14 D24 L3 L8 L9 R25: a false or too wide block", call["sent"], (rule["id"], rule["target"], rule["level"], own)):
                     continue
                 blocking.add(rule["id"])
-                life = lives.setdefault(rule["id"], {"listed": call["got"], "rule": rule, "gone": NEVER, "held": set(), "flood": flood})
+                life = lives.setdefault(rule["id"], {"listed": call["got"], "rule": rule, "gone": NEVER, "held": set(), "met": [(call["got"], flood)], "kept": []})
                 if life["gone"] < call["sent"] and flood["ordered"]:  # the flood came back to an operator's rule
                     lives[f"{rule['id']} {life['gone']}"] = dict(life)
-                    life.update(listed=call["got"], gone=NEVER)
+                    life.update(listed=call["got"], gone=NEVER, met=[(call["got"], flood)], kept=[])
                 self.expect(call["sent"] < life["gone"], "R2: a rule came back", call["sent"], rule)
-                self.expect({it["protocol"] for it in own} <= {flood["shape"][0], flood.get("second", [0])[0]}, "D17: the wrong protocols", call["sent"], (own, self.story(flood)))
-                if flood["service"]:
+                # A rule that faults have held until its target's next flood may keep the very matches that it had.
+                if flood is not life["met"][-1][1]:
+                    life["kept"] = life["own"] if life["latest"] is not flood else life["kept"]
+                    life["met"] += [(call["got"], flood)] * is_hit(own, flood["shape"])
+                protocols = {shape[0] for shape in shapes_of(flood)}
+                self.expect(all(it["protocol"] in protocols or it in life["kept"] for it in own), "D17: the wrong protocols", call["sent"], lambda: (own, self.story(flood)))
+                if flood["service"] and not is_hit([it for it in own if it in life["kept"]], SERVICE):
                     self.expect(not is_hit(own, SERVICE), "B27 K4: a rule drops a service that it could spare", call["sent"], (own, self.story(flood)))
                     self.expect(rule.get("collateral") is None or abs(rule["collateral"] - is_hit(own, SERVICE)) < 0.3, "K5: collateral is wrong", call["sent"], (rule.get("collateral"), own, self.story(flood)))
-                life.update(last=call["sent"], hold=max(rule["hold_seconds"] or 0, life.get("hold", 0)))
+                life.update(last=call["sent"], own=own, latest=flood, hold=max(rule["hold_seconds"] or 0, life.get("hold", 0)))
                 life["held"].add(rule["held"])
                 for edge, looks in self.looks.items() if rule["state"] == "installed" else ():
                     index = bisect.bisect_left(looks, call["got"], key=lambda look: look[0])
@@ -54,7 +60,8 @@ class Floods(Record):
                 if life["listed"] < call["sent"] and rule_id not in blocking:
                     life["gone"] = min(life["gone"], call["got"])
         for life in lives.values():
-            rule, flood, gone = life["rule"], life["flood"], life["gone"]
+            rule, gone = life["rule"], life["gone"]
+            flood = self.flood_at(rule["target"], max(life["listed"], life["last"] - 1.5))
             self.expect(gone == NEVER or rule["id"] in ended, "A9 B18: a rule vanished with no history", gone, rule)
             if any(rule["id"] == withdrawn for _, withdrawn in self.suppressions[rule["target"]]):
                 continue
@@ -63,13 +70,14 @@ class Floods(Record):
             story = (rule["id"], rule["target"], self.story(flood), f"last listed {life['last'] - quiet_from:.1f} s after it", life["held"] - {None}, ended.get(rule["id"], {}).get("ended_because"))
             self.expect(gone > quiet_from + (59 if flood["ordered"] else flood["hold"] - 1), "B19 R8 R12 R14 R27 K18 L5: a rule ended early", gone, story)
             hold = max(life["hold"], flood["hold"])
-            quiet_from = max([quiet_from, life["listed"]] + [b for a, b in flood["spans"] if a < life["last"]])
+            quiet_from = max([quiet_from, life["listed"]] + [b for a, b in self.flood_at(rule["target"], life["last"])["spans"] + flood["spans"] if a < life["last"]])
             if not self.faults_in(flood["spans"][0][0] - 5, life["last"], linger=5):
                 self.expect(life["last"] < quiet_from + hold + 7, "R8: a rule ended late with no fault", life["last"], story)
             self.expect(life["last"] < max(quiet_from, self.last_fault + 5) + hold + 7, "R8 B12: a rule outlasts its flood and every fault", life["last"], story)
             for edge, looks in self.looks.items():
                 for sent, got, filters in (look for look in looks if life["listed"] + 3 < look[0] and look[1] < life["last"] - 0.2):
-                    if not any(is_hit(filters.get(rule["target"], (0, []))[1], flood[it]) for it in ("shape", "second") if it in flood) and not self.faults_in(min(sent - 10, life["listed"]), got, edge) and not self.has_lost_majority(sent - 10, got, "controller"):
+                    shapes = shapes_of([it for listed, it in life["met"] if listed + 3 < sent][-1]) + shapes_of(self.flood_at(rule["target"], got))
+                    if not any(is_hit(filters.get(rule["target"], (0, []))[1], it) for it in shapes) and not self.faults_in(min(sent - 10, life["listed"]), got, edge) and not self.has_lost_majority(sent - 10, got, "controller"):
                         self.expect(False, "B12 R4 R5 K9: a listed rule does not stop its flood at an edge", sent, (edge, story, filters.get(rule["target"])))
                         break
 
@@ -79,7 +87,7 @@ class Floods(Record):
             told = set()
             for sent, got, filters in looks:
                 for target, (rule_id, matches) in filters.items():
-                    flood = self.by_target.get(target)
+                    flood = self.flood_at(target, got)
                     if (rule_id in told) or target.startswith("198.19.200."):
                         continue
                     if any(not ordered_ports([it]) for it in matches):
@@ -92,9 +100,10 @@ class Floods(Record):
                             self.expect(False, "B20 R5: an orphan filter", sent, (edge, target, rule_id))
         acked = [(call["got"], min([it["sent"] for it in self.calls if it["op"] == "resume" and it["sent"] > call["sent"]], default=NEVER)) for call in self.ok("pause")]
         for (target, rule_id), at in first_seen.items():
-            self.expect(any(a < at < b + 11 + 1000 * self.has_lost_majority(a, b + 3, "controller", "enforcer", *SHARDS) + 160 * bool(self.faults_in(a, b, "collector")) for a, b in self.by_target.get(target, {"spans": []})["spans"]),
+            spans = self.flood_at(target, at).get("spans", [])
+            self.expect(any(a < at < b + 11 + 1000 * self.has_lost_majority(a, b + 3, "controller", "enforcer", *SHARDS) + 160 * bool(self.faults_in(a, b, "collector")) for a, b in spans),
                         "D5 D11 G6: a filter began with no flood", at, (target, rule_id))
-            began = max([a for a, _ in self.by_target.get(target, {"spans": []})["spans"] if a < at], default=0)
+            began = max([a for a, _ in spans if a < at], default=0)
             self.expect(not any(a < began and at < b for a, b in acked), "R18 R34: a filter was sent in a pause", at, (target, rule_id))
         for flood in (flood for flood in self.run["floods"] if flood["kind"] not in ALERTS):
             targets, spans = flood["targets"], list(flood["spans"])
@@ -113,7 +122,7 @@ class Floods(Record):
                 heard = [n for n in flood["routers"] if not self.faults_in(start - 1, start + 3, f"router-{n}", linger=6)
                          and any(not self.faults_in(start - 1, start + 3, f"collector-{it}", linger=3) for it in ROUTERS[n][1])
                          and not (flood["hidden"] and self.keeps_ended_filter(f"enforcer-{n % 3}", targets, start, start + 3))]
-                is_owed = (end - start >= 2 + bool(self.suppressions[flood["target"]]) and flood["pps"] * len(heard) / len(flood["routers"]) >= 2 * flood["limit"]
+                is_owed = (end - start >= 2 + self.is_meddled_with(flood, flood["target"]) and flood["pps"] * len(heard) / len(flood["routers"]) >= 2 * flood["limit"]
                            and (flood["kind"] != "total" or len(heard) == len(flood["routers"])) and not self.has_lost_majority(start - 1, start + 3, "controller", *SHARDS))
                 for edge, looks in self.looks.items():
                     later = [look for look in looks if look[0] > start]
@@ -131,7 +140,7 @@ class Floods(Record):
         listings = self.ok("alerts")
         for call in listings:
             for alert in call["answer"]["alerts"]:
-                flood = self.by_target.get(alert["target"])
+                flood = self.flood_at(alert["target"], call["got"])
                 if self.expect(flood, "D26 L8 L9: an alert with no flood", call["sent"], (alert["target"], alert["level"], alert["reason"], alert["direction"])):
                     quiet = max([b for a, b in flood["spans"] if a < call["got"]], default=0)
                     self.expect(call["sent"] < max(quiet, self.last_fault + 5) + 68, "R8 R28 L10: an alert outlasts its flood and every fault", call["sent"], (self.story(flood), alert["held"]))

@@ -2,6 +2,7 @@
 
 import bisect
 import collections
+import itertools
 import re
 
 from .record import (
@@ -11,6 +12,23 @@ from .record import (
     ordered_ports,
 )
 from .tally import NEVER
+
+
+class Floor:
+    """The newest write that was known at each time. From then on, no read may be older."""
+
+    def __init__(self, acks):
+        self.steps = [(0, 1)]  # both time and number rise
+        for got, number in sorted(acks):
+            self.learn(got, number)
+
+    def __call__(self, at):
+        return self.steps[bisect.bisect(self.steps, (at,)) - 1][1]
+
+    def learn(self, got, number):
+        index = bisect.bisect(self.steps, (got, number))
+        if self.steps[index - 1][1] < number:
+            self.steps[index:bisect.bisect(self.steps, number, key=lambda step: step[1])] = [(got, number)]
 
 
 class Ledger(Record):
@@ -49,6 +67,10 @@ class Ledger(Record):
         self.expect(not places, "S7: an audit line that no client asked for", end, dict(places))
         # A state is the orders {target: (rule, {port: end})}, the tokens and drains {name: end}, and the plan's version.
         states, rules, tokens, drains, version, revisions = [({}, {}, {}, 0)], {}, {}, {}, 0, {}
+        listed_at = collections.defaultdict(list)
+        for call in self.ok("rules"):
+            for rule in call["answer"]["rules"]:
+                listed_at[rule["id"], rule["revision"]].append(call["got"])
         for entry in log:
             number, action, at, author = entry["number"], entry["action"], entry["at"] / 1000, authors.get(entry["number"])
             rules, tokens, drains, body = dict(rules), dict(tokens), dict(drains), author and author["body"] or {}
@@ -62,8 +84,8 @@ class Ledger(Record):
                 self.expect(old_id == rule_id or all(it <= at + 0.1 for it in orders.values()), "R1 K17: a rule's id changed while it had orders", at, (entry, old_id, orders))
                 guard = body.get("revision", author and author.get("revision"))
                 if guard is not None and old_id == rule_id:
-                    seen = [call for call in self.ok("rules") if call["got"] <= author["sent"] and any(it["id"] == rule_id and it["revision"] == guard for it in call["answer"]["rules"])]
-                    self.expect(not seen or revisions.get(rule_id, 0) <= seen[-1]["got"], "A17: a change went through over a newer revision", at, entry)
+                    seen = [got for got in listed_at[rule_id, guard] if got <= author["sent"]]
+                    self.expect(not seen or revisions.get(rule_id, 0) <= seen[-1], "A17: a change went through over a newer revision", at, entry)
                 if action == "block" and author:
                     revisions[rule_id] = author["sent"]
                     rules[target] = (rule_id, {**({} if body.get("replace") or old_id != rule_id else orders), author["port"]: until})
@@ -95,9 +117,9 @@ class Ledger(Record):
                     self.expect(rows(new) == wanted, "Y1 Y2 A12: a change of owners did something else", at, (entry, rows(new) ^ wanted))
                 version = new
             states.append((rules, tokens, drains, version))
-        known = sorted(self.acks)  # (time, number): from then on, no read may be older
-        floor = lambda at: max([number for got, number in known[:bisect.bisect(known, (at,))]], default=1)
-        ceiling = lambda at: min([number for number, sent in invoked.items() if sent > at], default=len(log) + 1) - 1
+        floor, begun = Floor(self.acks), sorted((sent, number) for number, sent in invoked.items())
+        least_from = [*itertools.accumulate((number for _, number in begun[::-1]), min, initial=len(log) + 1)][::-1]
+        ceiling = lambda at: least_from[bisect.bisect(begun, (at, NEVER))] - 1
         for number, sent in invoked.items():
             self.expect(floor(sent) < number, "R2: a write is ordered before one acknowledged earlier", sent, number)
 
@@ -131,7 +153,7 @@ class Ledger(Record):
             low, high = floor(sent), ceiling(got)
             number = next((n for n in range(low, high + 1) if fits(n)), None)
             if self.expect(number, f"R2 K17 J6 T6 A12 S7: a read of {op} is old or invented", sent, lambda: (call["at"], low, high, [n for n in range(len(states)) if fits(n)][-5:])):
-                bisect.insort(known, (got, number))
+                floor.learn(got, number)
                 if op == "rules":
                     expiry(number, shown, sent, got, call["at"], 2)
         for call in (call for call in self.calls if call["token"] and call["code"] in (200, 401)):

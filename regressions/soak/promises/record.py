@@ -33,6 +33,10 @@ def is_hit(matches, shape):
                and all(bool(flags & FLAGS[name]) == (side == "set") for side, names in match.get("tcp_flags", {}).items() for name in names) for match in matches)
 
 
+def shapes_of(flood):
+    return [flood[it] for it in ("shape", "second") if it in flood]
+
+
 def ordered_ports(matches):
     """Each order of an operator has a port of its own, by which it is known."""
     return {it["dst_port"][0] for it in matches if it.keys() <= {"protocol", "dst_port", "rate_limit_bps"} and 10000 < it.get("dst_port", [0])[0] < 30000 and it["dst_port"][1] < 30000}
@@ -59,15 +63,36 @@ class Record(Tally):
             if last[look["edge"]] is not None:
                 self.looks[look["edge"]].append((look["sent"], look["got"], last[look["edge"]]))
         self.drops = [it for it in edges if it["kind"] == "drops"]
-        self.by_target = {}
+        self.by_target = {}  # each target's floods in order, since a long run uses some targets again
         self.run["floods"] += [{**it, "name": name, "spans": []} for name, it in LIMITED.items()]
         for flood in self.run["floods"]:
             flood["targets"] = [host + "/32" for host in flood["hosts"]] if flood["kind"] == "total" else [flood["target"]]
-            self.by_target.update({target: flood for target in flood["targets"] if "is_second" not in flood})
+            for target in flood["targets"] if "is_second" not in flood else ():
+                self.by_target.setdefault(target, []).append(flood)
         self.last_fault = max((fault["healthy"] for fault in self.faults), default=0)
 
+    def flood_at(self, target, at):
+        """A target's latest flood to have begun, or else its first. It is empty if the target has none."""
+        first, *later = self.by_target.get(target, [{}])
+        return next((it for it in later[::-1] if it["spans"][0][0] <= at), first)
+
+    def flood_between(self, target, start, end):
+        """The floods that a target had in a period, taken as one. Faults can hold a rule from one to the next."""
+        met = [it for it in self.by_target.get(target, ()) if any(a <= end and start <= b for a, b in it["spans"])]
+        if len(met) < 2:
+            return met[0] if met else self.flood_at(target, end)
+        return {**met[-1], "pps": max(it["pps"] for it in met), **{key: [part for it in met for part in it[key]] for key in ("spans", "routers")}}
+
+    def is_meddled_with(self, flood, target):
+        """Whether a rule of the target was withdrawn between the start of this flood and that of the next."""
+        return any(self.flood_at(target, at) is self.flood_at(target, a) for at, _ in self.suppressions[target] for a, _ in flood["spans"])
+
+    @functools.cache
+    def faults_around(self, first, last):
+        return [fault for fault in self.faults if fault["began"] <= last + 1 and first <= fault["healthy"]]
+
     def faults_in(self, start, end, *prefixes, linger=0):
-        return [fault for fault in self.faults if fault["began"] <= end and start <= fault["healthy"] + linger
+        return [fault for fault in self.faults_around((start - linger) // 1, end // 1) if fault["began"] <= end and start <= fault["healthy"] + linger
                 and any(node.startswith(prefixes or "") for node in fault["nodes"])]
 
     def has_lost_majority(self, start, end, *groups, linger=3):
