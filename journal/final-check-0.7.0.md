@@ -70,7 +70,7 @@ A full run of CI on a slightly earlier commit failed nine scripts, when these ch
 
 ## Seeds
 
-**Only 2,225 of the 10,000 simulator seeds that were planned ran,** from offset 870,000 in each of eight ranges, and four of them failed. So did one in a batch that was stopped. None has been traced.
+**Only 2,225 of the 10,000 simulator seeds that were planned ran,** from offset 870,000 in each of eight ranges, and four of them failed. So did one in a batch that was stopped. The late ends were [traced afterwards](bugs/late-ends-in-four-seeds.md).
 
 | seeds | what fails |
 | --- | --- |

@@ -226,6 +226,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A flood at 16 times a total got no reserved place](large-total-got-no-reserved-place.md)
 - [A host's rule ended while its drops kept the customer's total under its limit](rule-ends-while-its-total-is-flooded.md)
 - [A flow cache that carries none of a flood holds its rule for a timeout](usual-long-flows-hold-a-rule.md)
+- [Four simulator seeds in which a rule ends late](late-ends-in-four-seeds.md)
 - [A lower budget during a pause unblocked floods](lower-budget-in-a-pause.md)
 - [`alert_only` left a flood's matches beside an order](alert-only-left-matches-beside-an-order.md)
 - [An order by consent erased a forced one](consented-order-erased-a-forced-one.md)
