@@ -1,5 +1,6 @@
 //! All the exporters of one collector.
 
+mod former_rates;
 mod intake;
 mod roster;
 
@@ -10,6 +11,7 @@ use floodwall_flow::{Datagram, Decoder, Header, Record, StreamId};
 use floodwall_model::{Epoch, ExporterHealth, Instant, Slack, Time};
 use floodwall_wire::gap::Awaited;
 
+use self::former_rates::FormerRates;
 pub use self::roster::Roster;
 use crate::agents::Agents;
 use crate::duplicates::Duplicates;
@@ -119,7 +121,8 @@ pub struct Exporters {
     /// How many replicas have said so.
     recollections: usize,
     /// When each domain's rates were first heard, as of a revision of the decoder.
-    rates_since: (u64, BTreeMap<(floodwall_flow::Domain, u64), Time>),
+    rates_since: (u64, BTreeMap<roster::Rates, Time>),
+    former_rates: FormerRates,
     /// When the rates on its disk were last known to hold, for each exporter.
     loaded_rates_held_at: BTreeMap<IpAddr, Time>,
     now: Ms,
@@ -164,6 +167,7 @@ impl Exporters {
             recollecting_until: LONG_AGO,
             recollections: 0,
             rates_since: Default::default(),
+            former_rates: FormerRates::default(),
             loaded_rates_held_at: BTreeMap::new(),
             now,
             reviewed_at: now,
