@@ -324,7 +324,7 @@ impl Front {
     }
 
     /// Looks for the marks of a cache: flows far apart, less so in uneven scans, or one that leaves early while the others
-    /// stay as old as ever.
+    /// stay as old as ever. Once it has shown, any flow that leaves over a second out of order shows it again.
     fn observe_order(
         &mut self,
         Ends { earliest, behind, leap, .. }: Ends,
@@ -344,6 +344,7 @@ impl Front {
         let oldest = Offset::between(earliest, self.arrived);
         let is_no_luck = |gain| behind > self.most_disorder() || self.surprise(gain, self.rate()) > 2 * LUCK;
         if behind > WIDEST + pause + late
+            || (behind > SECOND && late == 0 && !self.is_ordered())
             || (self.lasting_disorder.get() > SECOND && self.unevenness.get() > HARMLESS)
             || (!may_mislead && self.order.lone_gain(oldest, late, self.arrived).is_some_and(is_no_luck))
         {
