@@ -727,7 +727,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A scraper with a named token got no metrics while there was no leader](named-scraper-with-no-leader.md)
 - [Hooks gave a flood to its target's next owner](hooks-gave-a-flood-to-the-next-owner.md)
 - [A customer joined the incident of whoever had its name](namesake-joined-an-incident.md)
-- [After a restore, a token shows a namesake's attacks](restore-shows-a-namesakes-attack.md)
+- [After a restore, a token showed a namesake's attacks](restore-shows-a-namesakes-attack.md)
 - [`attacks show` failed with a customer's token](attack-unreadable-with-a-customers-token.md)
 - [A customer's history of a network lacked its own inner rows](customers-history-lacked-its-inner-rows.md)
 - [Customers saw how many edges there are, and how many were down](customers-saw-the-counts-of-edges.md)

@@ -44,6 +44,10 @@ def main():
             code, answer = c.api(path, token=token)
             say(path, code, str(answer)[:300])
             shown += [path] * ("198.19.7." in json.dumps(answer))
+        report = str(c.api("/summary/report?customer=acme")[1])
+        shown += ["the operator's report"] * ("198.19.7." in report)
+        if VICTIM not in json.dumps(c.api("/attacks")[1]) or "acme" not in report:
+            return False, "the operator is not shown the attack, or gets no report"
         return not shown, f"the first acme's token shows the other customer's addresses in {shown}"
 
 

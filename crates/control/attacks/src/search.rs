@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use floodwall_controller::Holding;
 use floodwall_model::{Epoch, RuleId, Time};
 use floodwall_rules::Incident;
 use ipnet::IpNet;
@@ -25,8 +26,8 @@ pub struct Search {
     /// Only those whose [`Head::key`] is less.
     pub before: Option<(Time, RuleId)>,
     pub customer: Option<String>,
-    /// Only those that have nothing from before this second.
-    pub held_from: Epoch,
+    /// Only those that lie within this.
+    pub held: Holding,
     pub incident: Option<RuleId>,
     /// Only those whose target overlaps this.
     pub within: Option<IpNet>,
@@ -36,9 +37,11 @@ pub struct Search {
 }
 
 impl Head {
-    /// Whether it has nothing from before a second. Behind late export it can end before it is detected.
-    pub fn is_all_from(&self, second: Epoch) -> bool {
-        self.first_second() >= second && self.ended_at.is_none_or(|at| at.epoch() >= second)
+    /// Whether it has nothing of a name's other holders. Behind late export it can end before it is detected.
+    pub fn is_within(&self, held: &Holding) -> bool {
+        self.first_second() >= held.since
+            && self.ended_at.is_none_or(|at| at.epoch() >= held.since)
+            && !held.has_forgotten(self.began_at.epoch(), self.last_known().epoch())
     }
 }
 
@@ -65,7 +68,7 @@ impl Search {
             && self.from.zip(head.ended_at).is_none_or(|(from, ended_at)| ended_at >= from)
             && self.to.is_none_or(|to| head.first_second() < to)
             && self.customer.as_ref().is_none_or(|customer| head.customer == *customer)
-            && head.is_all_from(self.held_from)
+            && head.is_within(&self.held)
             && (self.incident.is_none() || self.incident == head.gist.incident)
             && self.within.is_none_or(|within| within.contains(&head.target) || head.target.contains(&within))
             && (*head.id == *self.text || is_found_by(&self.text, &head.customer, head.target))

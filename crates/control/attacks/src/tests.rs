@@ -12,6 +12,19 @@ mod restoring;
 mod rig;
 
 #[test]
+fn a_search_for_a_names_holder_finds_nothing_that_only_a_lost_history_knew() {
+    let mut controller = throughout();
+    controller.add("r2", START + 100..START + 150);
+    controller.add("r3", START + 200..START + 300);
+    let found = |from, to| {
+        let held = floodwall_controller::Holding { since: 0, forgotten: vec![(START + from, START + to)] };
+        controller.ids(Search { held, ..Search::default() })
+    };
+    assert_eq!(found(90, 210), ["r3", "r1"], "one that outlasts the restore is shown");
+    assert_eq!(found(110, 400), ["r2", "r1"], "and so is one that the backup had");
+}
+
+#[test]
 fn a_search_finds_what_overlaps_its_time_network_name_or_id_newest_first() {
     let mut controller = throughout();
     controller.add("r2", START + 100..START + 150);

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use floodwall_consensus::Unavailable;
-use floodwall_model::{Epoch, Place};
+use floodwall_model::Place;
 use floodwall_rules::{Command, Rule};
 
 use crate::files::Draft;
 use crate::state::{Change, Outcome, Request};
-use crate::{Access, Deed, Denial, Error, Files, FolderTokens, Handle, Registry, Reloaded, Route, Token};
+use crate::{
+    Access, Deed, Denial, Error, Files, FolderTokens, Handle, Holding, Registry, Reloaded, Route, Token,
+};
 
 impl Handle {
     /// Commits an operator's command. For a block or a withdrawal, returns the rule.
@@ -80,10 +82,11 @@ impl Handle {
         })
     }
 
-    /// The second from which a name has been no other customer's than its latest.
-    pub fn has_had_name(&self, customer: &str) -> Epoch {
+    /// When a name has been no other customer's than its latest.
+    pub fn holding_of(&self, customer: &str) -> Holding {
         let state = self.0.state.borrow();
-        state.access.reused_from(customer).max(state.registry.tenure().began())
+        let since = state.access.reused_from(customer).max(state.registry.tenure().began());
+        Holding { since, forgotten: state.forgotten.clone() }
     }
 
     pub async fn add_token(&self, deed: Deed, token: Token) -> Result<(), Error> {

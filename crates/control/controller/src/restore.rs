@@ -16,6 +16,7 @@ use crate::{Error, Handle};
 
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+const DATE_EVERY: Duration = Duration::from_secs(3600);
 
 impl Handle {
     /// The connected nodes that have seen changes which the controllers lack.
@@ -97,6 +98,15 @@ pub(crate) async fn catch_up(handle: &Handle) {
             drop(shared.consensus.propose(begin).await);
         }
         sleep(RETRY_AFTER).await;
+    }
+}
+
+/// Commits an empty change now and then. A quiet cluster's backup would otherwise seem to be as old as its last attack,
+/// and its restore would hide all that time from the customers.
+pub(crate) async fn keep_state_dated(handle: &Handle) -> Infallible {
+    loop {
+        sleep(DATE_EVERY).await;
+        drop(handle.propose(Change::Rules(Vec::new())).await);
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use floodwall_config::words;
 use floodwall_consensus::Machine;
-use floodwall_model::{Lineage, Match, NodeName, Place, Plan, Plans, Role, Time};
+use floodwall_model::{Epoch, Lineage, Match, NodeName, Place, Plan, Plans, Role, Time};
 use floodwall_rules::{Command, Ledger, Measure, Origin, Refusal, Rule};
 use floodwall_wire::link::{FolderTokens, Seen};
 use floodwall_wire::rules::Reached;
@@ -73,6 +73,10 @@ pub(crate) struct State {
     pub(crate) restored_at: Option<Time>,
     pub(crate) drains: Drains,
     repeats: Repeats,
+    /// The second of the latest change. No name changed hands before it, except as this state says.
+    known_through: Epoch,
+    /// As in [`crate::Holding`].
+    pub(crate) forgotten: Vec<(Epoch, Epoch)>,
 }
 
 impl Machine for State {
@@ -83,6 +87,8 @@ impl Machine for State {
         let before = self.registry.meaning;
         let room = self.registry.newest().map(|plan| (plan.policy.budget, plan.policy.trusted.len()));
         let earlier = self.registry.newest().cloned();
+        // Controllers on a backup can report their start before any node tells them what they lack.
+        let is_start = matches!(change, Change::Started(..) | Change::Tokens(..));
         let mut outcome = Outcome::Nothing;
         match change {
             Change::Rules(commands) => outcome = self.command(&commands, at),
@@ -118,6 +124,9 @@ impl Machine for State {
         }
         if let Some(plans) = &self.registry.plans {
             self.ledger.follow_plans(plans, self.registry.meaning != before, at);
+        }
+        if !is_start {
+            self.known_through = at.epoch();
         }
         outcome
     }
@@ -181,6 +190,7 @@ impl State {
         self.begin_plans(at);
         self.ledger.begin_lineage(lineage, at, self.registry.newest().map(|plan| &**plan));
         self.restored_at = Some(at);
+        self.forgotten.push((self.known_through + 1, at.epoch()));
         // A backup's drains may have been ended since, and would quiet alerts.
         if is_backup {
             for drain in std::mem::take(&mut self.drains).in_force(at) {

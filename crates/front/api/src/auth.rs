@@ -114,7 +114,7 @@ impl Gate {
         }
         let caller = self.look_up(claim)?;
         Ok(Caller {
-            since: caller.customer.as_ref().map_or(0, |name| self.controller.has_had_name(name)),
+            held: caller.customer.as_ref().map(|name| self.controller.holding_of(name)).unwrap_or_default(),
             ..caller
         })
     }

@@ -16,15 +16,20 @@ pub(crate) fn state(mut old: State) -> impl Serialize {
     // A plan's meaning is the digest of its bytes. Should those change, it must be worked out again, and the caches converted.
     let registry = by_position::<Registry>(&old.registry);
     let access = same::<Access>(&old.access).with_names_of(&registry);
+    let ledger = same::<Ledger>(&old.ledger);
+    let last_event = ledger.events_after(ledger.last_event().saturating_sub(1)).next().map(|it| it.at);
+    let last_change = last_event.max(access.log().next().map(|it| it.at));
     fields! {
         registry: registry,
-        ledger: same::<Ledger>(&old.ledger),
+        ledger: ledger,
         access: access,
         lineage: old.lineage,
         first_plan: old.first_plan,
         restored_at: old.restored_at,
         drains: same::<Drains>(&old.drains),
         repeats: Vec::<()>::new(),
+        known_through: last_change.map_or(0, |at| at.epoch()),
+        forgotten: Vec::<()>::new(),
     }
 }
 

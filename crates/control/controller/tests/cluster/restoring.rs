@@ -45,6 +45,21 @@ async fn assert_all_follow(cluster: &Cluster, what: &str) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_name_is_vouched_for_between_a_backup_and_its_restore_and_a_quiet_hour_before_it_is() {
+    let mut cluster = Cluster::running(1).await;
+    let quiet = cluster.world.now().epoch() + 3000;
+    sleep(Duration::from_secs(3700)).await;
+    let backup = cluster.world.disk_image(cluster.roles()[0]);
+    let lost = cluster.world.now().epoch();
+    force(&cluster, plan("bolt")).await;
+    sleep(Duration::from_secs(10)).await;
+    cluster.restore(backup).await;
+    cluster.controllers["c0"].catch_up().await.unwrap();
+    let (held, now) = (cluster.controllers["c0"].holding_of("acme"), cluster.world.now().epoch());
+    assert_eq!([quiet, lost, lost + 9, now].map(|it| held.has_period(it)), [true, false, false, true]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn replicas_take_the_restored_rules_though_no_edge_remembers_the_lost_ones() {
     let mut cluster = Cluster::running(1).await;
     block(&cluster, 1).await;

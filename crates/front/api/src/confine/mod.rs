@@ -61,7 +61,7 @@ pub(crate) async fn confine(
     let _turn = api.turns.take(&tenant.name).await.ok_or_else(unavailable)?;
     let now = api.controller.now().epoch();
     // Until its plan takes effect, all that goes by a new customer's name is the former one's.
-    if now < tenant.since && route != "/whoami" {
+    if now < tenant.held.since && route != "/whoami" {
         return Err(unavailable());
     }
     let response = next.run(request).await;

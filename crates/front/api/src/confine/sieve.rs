@@ -70,7 +70,9 @@ impl Sieve<'_> {
         }
         // A history's step, which has `seconds`, holds only the minutes that are the customer's.
         let is_period = has(self.fields, "covered") && !object.contains_key("seconds");
-        if is_period && object.get("epoch").and_then(Value::as_i64).is_some_and(|it| it < self.tenant.since) {
+        if is_period
+            && object.get("epoch").and_then(Value::as_i64).is_some_and(|it| !self.tenant.held.has_period(it))
+        {
             if object.contains_key("total") {
                 return None;
             }
@@ -146,13 +148,18 @@ impl Sieve<'_> {
 #[cfg(test)]
 mod tests {
     use floodwall_config::{SourceFile, parse_customers};
+    use floodwall_controller::Holding;
     use floodwall_model::Plan;
     use serde_json::json;
 
     use super::*;
 
-    /// In second 100, acme gets a /16 from bolt.
     fn for_acme(topic: &str, since: Epoch, now: Epoch, value: Value) -> Option<Value> {
+        for_holder(topic, Holding { since, ..Holding::default() }, now, value)
+    }
+
+    /// In second 100, acme gets a /16 from bolt.
+    fn for_holder(topic: &str, held: Holding, now: Epoch, value: Value) -> Option<Value> {
         let plan = |version, from, owner| {
             let text = format!("customer,prefix\n{owner},10.0.0.0/16\nbolt,10.0.9.0/24");
             let customers =
@@ -163,7 +170,7 @@ mod tests {
         let mut plans = Plans::new(plan(1, 0, "bolt"));
         plans.push(plan(2, 100, "acme"));
         let (tenant, fields) =
-            (&Tenant { name: "acme".into(), since }, super::super::open::topic(topic).unwrap());
+            (&Tenant { name: "acme".into(), held }, super::super::open::topic(topic).unwrap());
         Sieve { tenant, plans: &plans, now, fields }.pass(value)
     }
 
@@ -207,6 +214,15 @@ mod tests {
         assert_eq!(shown(0, 200, 50, Some("r.100")), Some([false, false, true]));
         assert_eq!(shown(0, 151, 150, Some("r.100")), Some([false; 3]), "its flood was exported late");
         assert_eq!(shown(170, 200, 150, Some("r")), Some([false, false, true]), "the name was another's");
+    }
+
+    #[test]
+    fn a_minute_with_any_second_that_a_restore_has_forgotten_is_withheld() {
+        let is_shown = |epoch| {
+            let held = Holding { since: 0, forgotten: vec![(90, 190)] };
+            for_holder("traffic", held, 400, json!({"epoch": epoch, "total": 9, "covered": 1})).is_some()
+        };
+        assert_eq!([0, 60, 120, 180, 190, 240].map(is_shown), [true, false, false, false, true, true]);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! What belongs to one holder of a customer's name, and from when.
 
+use floodwall_controller::Holding;
 use floodwall_model::{Epoch, Plans};
 use ipnet::IpNet;
 
@@ -9,8 +10,7 @@ const LIVE_SECONDS: Epoch = floodwall_account::DUE_SECONDS + 1;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Tenant {
     pub(crate) name: String,
-    /// Before this second, the name may have been somebody else's.
-    pub(crate) since: Epoch,
+    pub(crate) held: Holding,
 }
 
 impl Tenant {
@@ -19,7 +19,7 @@ impl Tenant {
         let holds =
             |epoch| plans.at(epoch).customers.row_around(target).is_some_and(|row| row.customer == self.name);
         let gains = plans.iter().map(|plan| plan.from).filter(|from| *from <= now && !holds(from - 1));
-        holds(now).then(|| gains.fold(self.since, Epoch::max))
+        holds(now).then(|| gains.fold(self.held.since, Epoch::max))
     }
 }
 

@@ -6,7 +6,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use floodwall_attacks::network_in;
-use floodwall_controller::{Actor, Deed, Entry, Terms};
+use floodwall_controller::{Actor, Deed, Entry, Holding, Terms};
 use floodwall_model::{Customers, Epoch, Privilege, Selector, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -46,18 +46,18 @@ pub struct Caller {
     /// Set if it sees only this customer's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub customer: Option<String>,
-    /// It sees nothing from before this second, when its customer's name may have been somebody else's.
+    /// It sees nothing of the times in which its customer's name may have been somebody else's.
     #[serde(skip)]
-    pub(crate) since: Epoch,
+    pub(crate) held: Holding,
 }
 
 impl Caller {
     pub(crate) fn new(name: String, role: Privilege, customer: Option<String>) -> Self {
-        Self { name, role, customer, since: 0 }
+        Self { name, role, customer, held: Holding::default() }
     }
 
     pub(crate) fn tenant(&self) -> Option<Tenant> {
-        Some(Tenant { name: self.customer.clone()?, since: self.since })
+        Some(Tenant { name: self.customer.clone()?, held: self.held.clone() })
     }
 }
 

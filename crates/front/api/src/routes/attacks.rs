@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use floodwall_attacks::{CurveSecond, Head, Merged, Search, Steps, Unanswered};
+use floodwall_controller::Holding;
 use floodwall_model::{Class, Epoch, NodeName, Protocol, Time, Volume};
 use floodwall_rules::{EdgeState, EdgeView};
 use serde::{Deserialize, Serialize};
@@ -235,7 +236,7 @@ pub(super) async fn search(
         to: query.to,
         before: query.before.map(cursor).transpose()?,
         customer: query.customer,
-        held_from: caller.since,
+        held: caller.held,
         incident: query.incident.map(Into::into),
         within: query.within.as_deref().map(network).transpose()?,
         text: query.q.unwrap_or_default().trim().to_lowercase(),
@@ -297,7 +298,7 @@ fn vectors(mut by_class: BTreeMap<Class, Volume>) -> Vec<Share> {
 pub(super) async fn find(
     api: &Api,
     id: &str,
-    since: Epoch,
+    held: &Holding,
     query: CurveQuery,
 ) -> Result<Option<(Record, Story)>, Error> {
     let points = query.points.unwrap_or(USUAL_STEPS);
@@ -312,7 +313,7 @@ pub(super) async fn find(
         Steps { epochs: from..steps.epochs.end + Epoch::from(steps.step == 1), ..steps }
     };
     let Merged { value, unheard } = api.attacks.get(id, choose).await?;
-    let Some((record, _)) = value.filter(|(it, _)| it.head.is_all_from(since)) else { return Ok(None) };
+    let Some((record, _)) = value.filter(|(it, _)| it.head.is_within(held)) else { return Ok(None) };
     let story = story_of(&record)?;
     let details = record.details.unwrap_or_default();
     let edges =
@@ -357,13 +358,18 @@ pub(super) async fn find(
     Ok(Some((record, story)))
 }
 
-pub(super) async fn must_find(api: &Api, id: &str, since: Epoch, query: CurveQuery) -> Result<Record, Error> {
-    if let Some((record, _)) = find(api, id, since, query).await? {
+pub(super) async fn must_find(
+    api: &Api,
+    id: &str,
+    held: &Holding,
+    query: CurveQuery,
+) -> Result<Record, Error> {
+    if let Some((record, _)) = find(api, id, held, query).await? {
         return Ok(record);
     }
     // A controller that is cut off, or has just come back, would not have heard of it.
     api.controller.catch_up().await?;
-    let found = find(api, id, since, query).await?;
+    let found = find(api, id, held, query).await?;
     found
         .map(|(record, _)| record)
         .ok_or_else(|| Error::NotFound(format!("there is no record of an attack {id}")))
@@ -378,7 +384,7 @@ pub(super) async fn show(
     Extension(caller): Extension<Caller>,
     Query(query): Query<CurveQuery>,
 ) -> Result<Json<Record>, Error> {
-    Ok(Json(must_find(&api, &id, caller.since, query).await?))
+    Ok(Json(must_find(&api, &id, &caller.held, query).await?))
 }
 
 #[cfg(test)]

@@ -147,8 +147,8 @@ pub(super) async fn minutes(
         }
         _ => Vec::new(),
     };
-    let mut minutes =
-        api.traffic.minutes(&subject, epochs.clone(), ROWS_A_QUESTION / rows).await?.split_off(&caller.since);
+    let mut minutes = api.traffic.minutes(&subject, epochs.clone(), ROWS_A_QUESTION / rows).await?;
+    minutes.retain(|start, _| caller.held.has_period(*start));
     for row in inner {
         add_minutes(&mut minutes, api.traffic.minutes(&row, epochs.clone(), ROWS_A_QUESTION).await?);
     }

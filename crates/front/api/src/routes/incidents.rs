@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use floodwall_attacks::Search;
+use floodwall_controller::Holding;
 use floodwall_model::{Epoch, NodeName, RuleId, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -108,16 +109,15 @@ pub(super) async fn incidents(
     }
     // One that reaches into the period is shown whole, so the period cannot narrow the search.
     let mut by_id = HashMap::new();
-    let survey =
-        api.attacks.survey(Search { customer, held_from: caller.since, ..Search::default() }, |head| {
-            let Some(id) = head.gist.incident.clone().filter(|_| head.is_attack()) else { return };
-            let attack = Brief::new(head);
-            let ListedIncident { incident, summary } = by_id.entry(id.clone()).or_insert_with(|| {
-                ListedIncident { incident: Incident::begun_by(id, &attack), summary: Sum::default() }
-            });
-            incident.add(&attack);
-            summary.add(&attack);
+    let survey = api.attacks.survey(Search { customer, held: caller.held, ..Search::default() }, |head| {
+        let Some(id) = head.gist.incident.clone().filter(|_| head.is_attack()) else { return };
+        let attack = Brief::new(head);
+        let ListedIncident { incident, summary } = by_id.entry(id.clone()).or_insert_with(|| {
+            ListedIncident { incident: Incident::begun_by(id, &attack), summary: Sum::default() }
         });
+        incident.add(&attack);
+        summary.add(&attack);
+    });
     let unheard = survey.await?;
     let mut incidents = Vec::from_iter(by_id.into_values().filter(|ListedIncident { incident, .. }| {
         from.zip(incident.ended_at).is_none_or(|(from, end)| end.epoch() >= from)
@@ -140,14 +140,15 @@ pub(super) async fn incident(
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
 ) -> Result<Json<WholeIncident>, Error> {
-    Ok(Json(find(&api, &id, caller.since).await?))
+    Ok(Json(find(&api, &id, &caller.held).await?))
 }
 
-pub(super) async fn find(api: &Api, id: &str, held_from: Epoch) -> Result<WholeIncident, Error> {
+pub(super) async fn find(api: &Api, id: &str, held: &Holding) -> Result<WholeIncident, Error> {
     let (mut incident, mut all) = (None, Digester::default());
     let (mut first, mut largest) = (BTreeMap::new(), BTreeMap::new());
-    let survey =
-        api.attacks.survey(Search { incident: Some(id.into()), held_from, ..Search::default() }, |head| {
+    let survey = api.attacks.survey(
+        Search { incident: Some(id.into()), held: held.clone(), ..Search::default() },
+        |head| {
             let (key, is_attack, attack) = (head.key(), head.is_attack(), Brief::new(head));
             incident.get_or_insert_with(|| Incident::begun_by(id.into(), &attack)).add(&attack);
             if is_attack {
@@ -155,14 +156,16 @@ pub(super) async fn find(api: &Api, id: &str, held_from: Epoch) -> Result<WholeI
             }
             keep_first(&mut largest, 1, attack.rank(), attack.id.clone());
             keep_first(&mut first, MOST_ATTACKS, key, attack);
-        });
+        },
+    );
     let unheard = survey.await?;
     let is_open = || api.controller.peek(|ledger| ledger.is_incident_open(id));
     let Some((incident, largest)) = incident.zip(largest.into_values().next()) else {
         // A controller that is cut off, or has just come back, would not have heard of it.
         api.controller.catch_up().await?;
         return Err(
-            match is_open() && floodwall_rules::Incident::time_in(id).is_none_or(|at| at.epoch() >= held_from)
+            match is_open()
+                && floodwall_rules::Incident::time_in(id).is_none_or(|at| at.epoch() >= held.since)
             {
                 true => Error::Unavailable(format!("the attacks of incident {id} have no records yet")),
                 false => Error::NotFound(format!("there is no record of an incident {id}")),

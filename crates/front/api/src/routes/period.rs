@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
-use floodwall_attacks::Search;
+use floodwall_attacks::{Head, Search};
+use floodwall_controller::Holding;
 use floodwall_model::{Epoch, NodeName, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -37,6 +38,21 @@ impl PeriodQuery {
         let since = self.customer.as_ref().map(|name| api.controller.access(|it| it.reused_from(name)));
         since.filter(|since| self.to.is_none_or(|to| *since < to)).unwrap_or(0)
     }
+
+    /// Tells the attacks that such a report leaves out: a restore has forgotten who had the name then, and the target is
+    /// not this customer's.
+    pub(super) fn namesakes(&self, api: &Api) -> Result<impl Fn(&Head) -> bool + use<>, Error> {
+        let holder = |name: &String| {
+            api.plan().map(|plan| (plan, Holding { since: 0, ..api.controller.holding_of(name) }))
+        };
+        let holder = self.customer.as_ref().map(holder).transpose()?;
+        Ok(move |head: &Head| {
+            holder.as_ref().is_some_and(|(plan, held)| {
+                !head.is_within(held)
+                    && plan.customers.row_around(head.target).is_none_or(|row| row.customer != head.customer)
+            })
+        })
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -46,7 +62,7 @@ pub struct PeriodSummary {
     pub customer: Option<String>,
     /// Set if the period begins before the records do. Earlier attacks may be missing.
     pub recorded_from: Option<i64>,
-    /// No controller was recording for a while after that, as after a restore, so attacks may be missing.
+    /// No controller was recording for a while after that, or a restore has lost whose the name was, so attacks may be missing.
     pub has_gaps: bool,
     pub summary: Digest,
     /// The days in UTC on which any began.
@@ -81,13 +97,14 @@ pub(super) async fn summary(
     Extension(caller): Extension<Caller>,
     Query(query): Query<PeriodQuery>,
 ) -> Result<Json<PeriodSummary>, Error> {
-    Ok(Json(find(&api, query, caller.since).await?))
+    Ok(Json(find(&api, query, caller.held, |_| false).await?))
 }
 
 pub(super) async fn find(
     api: &Api,
     PeriodQuery { from, to, customer }: PeriodQuery,
-    held_from: Epoch,
+    held: Holding,
+    is_anothers: impl Fn(&Head) -> bool,
 ) -> Result<PeriodSummary, Error> {
     let (now, plans) = (api.controller.now().epoch(), api.controller.plans_or_files());
     let to = to.unwrap_or(now + 1);
@@ -102,7 +119,7 @@ pub(super) async fn find(
     let search = Search {
         from: Some(Time::start_of(from.clamp(0, now) - 3600)),
         customer: customer.clone(),
-        held_from,
+        held: held.clone(),
         ..Search::default()
     };
     let mut add = |attack: Brief| {
@@ -118,9 +135,11 @@ pub(super) async fn find(
             keep_first(&mut largest, MOST_LARGEST, attack.rank(), attack);
         }
     };
-    let mut by_hand = BlockedByHand::default();
+    let (mut by_hand, mut has_left_out) = (BlockedByHand::default(), false);
     let survey = api.attacks.survey(search, |head| {
-        if head.is_attack() && (head.onset() < to || !head.gist.was_proved) {
+        if is_anothers(&head) {
+            has_left_out |= (from..to).contains(&head.onset());
+        } else if head.is_attack() && (head.onset() < to || !head.gist.was_proved) {
             by_hand.sift(head).into_iter().for_each(&mut add);
         }
     });
@@ -134,17 +153,19 @@ pub(super) async fn find(
     }
     // A client's "30 days ago" is a moment earlier than ours, so a minute is allowed.
     let expired_before = now - Epoch::from(plans.newest().policy.retention_days) * DAY - 60;
-    let recorded_from = unwatched.first_watched().max(expired_before).max(held_from);
+    let recorded_from = unwatched.first_watched().max(expired_before).max(held.since);
     let mut customers =
         Vec::from_iter(customers.into_iter().map(|(customer, sum)| CustomerSum { customer, sum }));
     customers.sort_by_key(|it| Reverse(it.sum.attacks));
     customers.truncate(MOST_CUSTOMERS);
+    let recorded = from.max(recorded_from)..to;
     Ok(PeriodSummary {
         from,
         to,
         customer,
         recorded_from: (from < recorded_from).then_some(recorded_from),
-        has_gaps: recorded_from < to && unwatched.touches(&(from.max(recorded_from)..to)),
+        has_gaps: recorded_from < to
+            && (has_left_out || held.has_gap_in(&recorded) || unwatched.touches(&recorded)),
         summary: all.finish(),
         days: days.into_iter().map(|(epoch, sum)| DaySum { epoch, sum }).collect(),
         customers,

@@ -4,6 +4,7 @@ use axum::Extension;
 use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
+use floodwall_controller::Holding;
 
 use super::access::Caller;
 use super::attacks::{CurveQuery, Record, must_find};
@@ -33,7 +34,7 @@ pub(super) async fn incident_report(
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
 ) -> Result<Response, Error> {
-    let incident = incidents::find(&api, &id, caller.since).await?;
+    let incident = incidents::find(&api, &id, &caller.held).await?;
     let largest = reported(&api, &incident.largest, &caller).await?;
     let html = report::summaries::of_incident(&incident, &largest, api.controller.now());
     Ok((Extension(Whose(incident.incident.customer)), page(html)).into_response())
@@ -47,13 +48,15 @@ pub(super) async fn period_report(
     Extension(caller): Extension<Caller>,
     Query(query): Query<PeriodQuery>,
 ) -> Result<Response, Error> {
-    let held_from = query.held_from(&api).max(caller.since);
-    Ok(page(report::summaries::of_period(&period::find(&api, query, held_from).await?, api.controller.now())))
+    let held = Holding { since: query.held_from(&api).max(caller.held.since), ..caller.held };
+    let is_anothers = query.namesakes(&api)?;
+    let summary = period::find(&api, query, held, is_anothers).await?;
+    Ok(page(report::summaries::of_period(&summary, api.controller.now())))
 }
 
 /// An operator who sends a report may name routers and edges. A customer who fetches it is not told of them.
 async fn reported(api: &Api, id: &str, caller: &Caller) -> Result<Record, Error> {
-    let mut record = must_find(api, id, caller.since, CurveQuery::whole(report::POINTS)).await?;
+    let mut record = must_find(api, id, &caller.held, CurveQuery::whole(report::POINTS)).await?;
     report::hide_other_customers(&mut record, &api.plan()?.customers);
     if caller.customer.is_some() {
         (record.makeup.exporters, record.makeup.interfaces, record.edges) = Default::default();

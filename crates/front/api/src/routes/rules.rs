@@ -224,7 +224,7 @@ pub(super) async fn show(State(api): State<Api>, Path(id): Path<String>) -> Resu
         Some(story) if story.rule.ended_at.is_none() => return Ok(Json(story)),
         story => story,
     };
-    let story = match (in_ledger, attacks::find(&api, &id, 0, Default::default()).await) {
+    let story = match (in_ledger, attacks::find(&api, &id, &Default::default(), Default::default()).await) {
         (story, Ok(Some((record, recorded)))) => record.complete(story.unwrap_or(recorded)),
         (Some(story), _) => story,
         (None, Ok(None)) => return Err(Error::NotFound(format!("there is no rule {id}"))),
