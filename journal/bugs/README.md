@@ -108,6 +108,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A drain or a retirement trusted a copy with no IPv6](drain-trusts-a-copy-without-ipv6.md)
 - [A drain trusted a collector that reached no replica](drain-trusted-a-cut-off-collector.md)
 - [A drain trusted replicas that had compared nothing](drain-just-after-the-aggregators-restart.md)
+- [A collector was drained just as its cut from the replicas healed](drain-just-after-a-cut-heals.md)
 - [A collector could be retired where its drain was refused](retirement-trusted-what-a-drain-did-not.md)
 - [Routers that see the same senders in turn were taken for copies](routers-in-turn-taken-for-copies.md)
 - [The first turns of two copies were added up](first-turns-of-two-copies.md)

@@ -8,10 +8,6 @@
 
 **Fix.** A replica says whether it has compared the exports. It has once it has heard every collector for 5 s, which is a new export's warm-up. After 11 s it no longer waits for a silent one. At first it then waited for none, and a second test got a drain accepted just as a cut healed. A collector's drain or retirement needs such a replica in each shard, and waits up to 6 s for one.
 
-**Cost.** Both are refused while a whole shard is down. A part of an export that stopped before the restart is forgotten, as it was. A collector that the replicas do not hear can be drained, since nothing of it is counted anyway.
+**Cost.** Both are refused while a whole shard is down. A part of an export that stopped before the restart is forgotten, as it was. A collector that the replicas did not hear could [still be drained](drain-just-after-a-cut-heals.md).
 
 **Tests.** `a_new_replica_says_that_it_has_compared` in `crates/collect/collector`, `a_replica_that_only_now_hears` in `crates/shard/aggregator`, `no_export_is_relied_on_until` in `crates/front/api`, and `ops/drain_just_after_the_aggregators_restart`.
-
-## What remains
-
-If the leaving collector is the one that was cut off, its drain is still accepted as the cut heals, before the replicas hear it again. An independent, model-run test of the fix found that, and `ops/drain_just_after_a_cut_heals` is expected to fail. To refuse every such drain would forbid retiring a collector that is cut off for good. No other fix was tried.

@@ -99,7 +99,7 @@ pub(super) async fn begin(
     let is_collector =
         |name: &NodeName| api.plan().is_ok_and(|it| it.with_role(Role::Collector).any(|it| it.name == *name));
     let hearing = match names.iter().any(is_collector) {
-        true => Hearing::assured(&api).await.map_err(refusal)?,
+        true => Hearing::assured(&api, |name| names.contains(name)).await.map_err(|why| refusal(&why))?,
         false => Hearing::default(),
     };
     let Json(status) = cluster::status(State(api.clone())).await;

@@ -52,17 +52,20 @@ impl Hearing {
         hearing
     }
 
-    /// What may be relied on when a collector is to be stopped, or why nothing may. It waits for replicas that have just started.
-    pub(super) async fn assured(api: &Api) -> Result<Self, &'static str> {
+    /// What may be relied on when some collectors are to be stopped, or why nothing may. It waits for replicas that have
+    /// just started, or only now hear one of them.
+    pub(super) async fn assured(api: &Api, leaves: impl Fn(&NodeName) -> bool) -> Result<Self, String> {
+        let doubt_about = |exporters: &[Exporter]| {
+            let live = exporters.iter().filter(|it| it.is_live()).map(|it| &it.collector);
+            doubt(reports(api).collect(), live.filter(|it| leaves(it)))
+        };
         let until = Instant::now() + COMPARES_WITHIN;
-        while !has_each_compared(reports(api)) && Instant::now() < until {
+        while doubt_about(&exports(api).await).is_some() && Instant::now() < until {
             sleep(Duration::from_millis(100)).await;
         }
         let mut exporters = full_exports(api).await;
-        if !exporters.is_empty() && !has_each_compared(reports(api)) {
-            return Err(
-                "a shard's replicas are down, or have only just started to compare what the collectors get",
-            );
+        if let Some(doubt) = doubt_about(&exports(api).await).filter(|_| !exporters.is_empty()) {
+            return Err(doubt);
         }
         // The replicas have not yet said whether a new export is a copy.
         exporters.retain(|it| it.health.state != ExporterState::WarmingUp);
@@ -81,7 +84,7 @@ impl Hearing {
 }
 
 /// What a replica says of the exports.
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 struct Report {
     unheard_collectors: Vec<NodeName>,
     has_compared_exports: bool,
@@ -97,6 +100,21 @@ fn reports(api: &Api) -> impl Iterator<Item = (Option<ShardId>, Option<Report>)>
 
 fn lesser_exports(api: &Api) -> BTreeSet<(IpAddr, NodeName)> {
     reports(api).filter_map(|(_, report)| report).flat_map(|report| report.lesser_exports).collect()
+}
+
+/// Why the replicas cannot say what the other collectors lack of the exports that the leaving ones get.
+fn doubt<'a>(
+    reports: Vec<(Option<ShardId>, Option<Report>)>,
+    mut leaving: impl Iterator<Item = &'a NodeName>,
+) -> Option<String> {
+    if !has_each_compared(reports.iter().cloned()) {
+        let why = "a shard's replicas are down, or have only just started to compare what the collectors get";
+        return Some(why.into());
+    }
+    let cut_off = cut_off(reports.into_iter());
+    leaving.find(|name| cut_off.contains(*name)).map(|name| {
+        format!("the replicas do not hear {name}, and so cannot compare what it gets (reconnect it, or stop it first)")
+    })
 }
 
 /// A shard compares only the records of its own rows, so no other can speak for it.
@@ -132,13 +150,12 @@ pub(super) fn routers_of(api: &Api, collector: &NodeName) -> Option<BTreeSet<IpA
 pub(super) async fn left_unheard(api: &Api, plan: &Plan) -> Option<String> {
     let stays = |name: &NodeName| plan.with_role(Role::Collector).any(|it| it.name == *name);
     api.plan().ok()?.with_role(Role::Collector).find(|it| !stays(&it.name))?;
-    let look = async || cluster::exporters(State(api.clone())).await.0.exporters;
-    look().await.iter().find(|it| it.is_live() && !stays(&it.collector))?;
-    let hearing = match Hearing::assured(api).await {
+    exports(api).await.iter().find(|it| it.is_live() && !stays(&it.collector))?;
+    let hearing = match Hearing::assured(api, |name| !stays(name)).await {
         Ok(hearing) => hearing,
-        Err(doubt) => return Some(doubt.into()),
+        Err(doubt) => return Some(doubt),
     };
-    let exporters = look().await;
+    let exporters = exports(api).await;
     let left =
         exporters.iter().filter(|it| it.is_live() && !stays(&it.collector)).map(|it| it.health.address);
     let (drains, now) = (api.controller.drains(), api.controller.now());
@@ -150,15 +167,18 @@ pub(super) async fn left_unheard(api: &Api, plan: &Plan) -> Option<String> {
     })
 }
 
+async fn exports(api: &Api) -> Vec<Exporter> {
+    cluster::exporters(State(api.clone())).await.0.exporters
+}
+
 /// The exports, less those that steadily have fewer records than another collector gets from the same address.
 async fn full_exports(api: &Api) -> Vec<Exporter> {
-    let look = async || cluster::exporters(State(api.clone())).await.0.exporters;
-    let mut exporters = look().await;
+    let mut exporters = exports(api).await;
     let mut thin = thin_exports(&exporters);
     for _ in 1..LOOKS {
         if !thin.is_empty() {
             sleep(Duration::from_secs(1)).await;
-            thin = &thin & &thin_exports(&look().await);
+            thin = &thin & &thin_exports(&exports(api).await);
         }
     }
     exporters.retain(|it| !thin.contains(&(it.health.address, it.collector.clone())));
@@ -194,6 +214,16 @@ mod tests {
         let replicas =
             [(0, Some("xy")), (0, Some("x")), (0, Some("")), (1, Some("z")), (1, Some("")), (1, None)];
         assert_eq!(cut_off(replicas.into_iter().map(replica)), ["x".into(), "z".into()].into());
+    }
+
+    #[test]
+    fn nothing_is_known_to_stand_in_for_a_leaving_collector_that_the_replicas_do_not_hear() {
+        let report =
+            Report { unheard_collectors: vec!["x".into()], has_compared_exports: true, ..Report::default() };
+        let is_doubted = |leaving: &str| {
+            doubt(vec![(Some(0), Some(report.clone()))], [&leaving.into()].into_iter()).is_some()
+        };
+        assert_eq!(["x", "y"].map(is_doubted), [true, false]);
     }
 
     #[test]
