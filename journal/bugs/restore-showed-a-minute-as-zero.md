@@ -6,10 +6,8 @@
 
 **Cause.** The counts were saved. But one second had counts under plans that no one era held, and a reader leaves out a shard that is outdated beside any shard. It compared each shard with itself too.
 
-**Fix.** A shard is left out only beside another, since only two can count a record twice. Minutes that were saved so are read whole now.
+**Fix.** A shard is left out only beside another, since only two can count a record twice. Minutes that were saved so are read whole now. If several shards have such a second, each is outdated beside the others, and at first all were left out. Now an outdated shard is kept if it can overlap none that is kept already.
 
-**Cost.** Nothing.
+**Cost.** Nothing. With several such shards the minute shows only one of them, is partial, and names the others as missing. A saved minute cannot be read without that second, and adding the shards could count it twice.
 
-**What remains.** If several shards have such a second, each is left out beside the others, and the minute shows nothing and is partial. A saved minute cannot be read without that second, and adding the shards could count it twice. Showing only one of them was not tried.
-
-**Tests.** `a_shard_whose_counts_follow_several_plans` in `crates/shard/query`. `known_issue_shards_whose_counts_all_follow` is expected to fail.
+**Tests.** `a_shard_whose_counts_follow_several_plans` and `of_shards_whose_counts_all_follow` in `crates/shard/query`.

@@ -354,13 +354,14 @@ async fn a_shard_whose_counts_follow_several_plans_is_left_out_only_for_another_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "every shard is left out"]
-async fn known_issue_shards_whose_counts_all_follow_several_plans_show_some() {
+async fn of_shards_whose_counts_all_follow_several_plans_one_is_shown() {
     let routing = || Routing::of_window(6000, Versions { oldest: 2, newest: 1 });
     let (script, reader) = healthy();
     script.set("0a 0b 0c", Reply::Part(Part { routing: routing(), ..part(0, Status::Partial, 10) }));
     script.set("1a 1b 1c", Reply::Part(Part { routing: routing(), ..part(1, Status::Partial, 20) }));
-    assert_ne!(report(&reader, MINUTE).await.unwrap().answer.total.packets, 0, "every shard is left out");
+    let view = report(&reader, MINUTE).await.unwrap();
+    assert_eq!((view.status, view.answer.total.packets), (Status::Partial, 10));
+    assert!(view.missing.iter().any(|it| it.name == "1"), "{:?}", view.missing);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,7 @@
 //! The answer about one window or minute, with all its shards added up.
 
 use std::collections::BTreeSet;
+use std::iter::once;
 
 use floodwall_model::{Missing, MissingKind, Protocol, Time};
 use floodwall_sketch::{Answer, Findings, Question};
@@ -26,10 +27,24 @@ pub struct View {
     pub answer: Answer,
 }
 
-/// Whether one of `all` shards had missed a plan that moved rows, so that another may have counted the same records. A shard
-/// whose own counts follow several plans, as after a restore, has still counted nothing twice.
-pub(crate) fn may_overlap<'a>(one: &Routing, all: impl Iterator<Item = &'a Routing>) -> bool {
-    one.is_outdated_among(all.filter(|other| !std::ptr::eq(*other, one)))
+/// Whether one of `all` shards had missed a plan that moved rows, so that another which is added up may have counted the same
+/// records. After a restore each can be outdated beside the others, and the first is then kept.
+pub(crate) fn may_overlap<'a>(one: &Routing, all: impl Iterator<Item = &'a Routing> + Clone) -> bool {
+    // A shard whose own counts follow several plans has still counted nothing twice.
+    let is_outdated =
+        |it: &Routing| it.is_outdated_among(all.clone().filter(|other| !std::ptr::eq(*other, it)));
+    if !is_outdated(one) {
+        return false;
+    }
+    let (outdated, mut kept): (Vec<_>, Vec<_>) = all.clone().partition(|it| is_outdated(it));
+    for it in outdated {
+        let clashes =
+            |other: &&Routing| it.is_outdated_among(once(*other)) || other.is_outdated_among(once(it));
+        if !kept.iter().any(clashes) {
+            kept.push(it);
+        }
+    }
+    !kept.iter().any(|it| std::ptr::eq(*it, one))
 }
 
 /// By shard. A minute has no part from a shard that was down throughout.
