@@ -110,6 +110,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A drain trusted replicas that had compared nothing](drain-just-after-the-aggregators-restart.md)
 - [A collector was drained just as its cut from the replicas healed](drain-just-after-a-cut-heals.md)
 - [A collector could be retired where its drain was refused](retirement-trusted-what-a-drain-did-not.md)
+- [A router's only collector was retired while it was away](retired-while-it-was-away.md)
 - [Routers that see the same senders in turn were taken for copies](routers-in-turn-taken-for-copies.md)
 - [The first turns of two copies were added up](first-turns-of-two-copies.md)
 - [A datagram lost between an agent's first turns got a host blocked](loss-between-the-first-turns.md)

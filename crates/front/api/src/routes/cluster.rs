@@ -130,8 +130,12 @@ pub struct Exporter {
 
 impl Exporter {
     pub(super) fn is_live(&self) -> bool {
-        matches!(self.health.state, ExporterState::Live | ExporterState::WarmingUp)
+        is_live(&self.health)
     }
+}
+
+pub(super) fn is_live(export: &ExporterHealth) -> bool {
+    matches!(export.state, ExporterState::Live | ExporterState::WarmingUp)
 }
 
 #[derive(Deserialize)]

@@ -149,22 +149,25 @@ pub(super) fn routers_of(api: &Api, collector: &NodeName) -> Option<BTreeSet<IpA
 /// Names the routers that only the collectors which a plan retires, or drained ones, hear in full.
 pub(super) async fn left_unheard(api: &Api, plan: &Plan) -> Option<String> {
     let stays = |name: &NodeName| plan.with_role(Role::Collector).any(|it| it.name == *name);
-    api.plan().ok()?.with_role(Role::Collector).find(|it| !stays(&it.name))?;
-    exports(api).await.iter().find(|it| it.is_live() && !stays(&it.collector))?;
+    let in_force = api.plan().ok()?;
+    // One that is away may be back in a moment, so it goes by its last report.
+    let left = || {
+        let leaving = in_force.with_role(Role::Collector).filter(|it| !stays(&it.name));
+        let exports = leaving.filter_map(|it| cluster::last_routers(api, &it.name)).flatten();
+        BTreeSet::from_iter(exports.filter(cluster::is_live).map(|it| it.address))
+    };
+    left().first()?;
     let hearing = match Hearing::assured(api, |name| !stays(name)).await {
         Ok(hearing) => hearing,
         Err(doubt) => return Some(doubt),
     };
-    let exporters = exports(api).await;
-    let left =
-        exporters.iter().filter(|it| it.is_live() && !stays(&it.collector)).map(|it| it.health.address);
     let (drains, now) = (api.controller.drains(), api.controller.now());
     let goes_on =
         |name: &NodeName| stays(name) && !drains.in_force(now).any(|it| it.nodes.contains_key(name));
-    let unheard = BTreeSet::from_iter(left.filter(|router| !hearing.collectors(*router).any(goes_on)));
-    (!unheard.is_empty()).then(|| {
-        format!("without the retired collectors, none would hear {}", some_of(&Vec::from_iter(unheard)))
-    })
+    let unheard =
+        Vec::from_iter(left().into_iter().filter(|router| !hearing.collectors(*router).any(goes_on)));
+    (!unheard.is_empty())
+        .then(|| format!("without the retired collectors, none would hear {}", some_of(&unheard)))
 }
 
 async fn exports(api: &Api) -> Vec<Exporter> {
