@@ -10,6 +10,14 @@
 
 **Tests.** `a_replica_that_never_saw_what_a_rule_drops_of_a_service_does_not_call_that_nothing` and `collateral_is_unknown_while_a_collector_that_may_carry_a_service_is_away`.
 
+## A usual traffic that lacked a collector
+
+**Found by** [the final soak](../final-check-0.7.0.md#long-runs), where two rules gained matches that hit 24% and 31% of a service, and one listing of each still said 0. Both came within four seconds of a replica's restart.
+
+**Cause.** A replica takes a target's usual traffic once, as it begins to follow a flood, and one that restarts does so anew. If a collector is away then, or has no past to describe, its part of the service is missing. That part later looks like a leak. Matches are chosen for it that avoid the usual traffic, and their collateral is measured on that same traffic, so it is 0. The figure was null only while the collector stayed away. Staged runs give matches just like the soak's, but its record cannot show that it had this cause.
+
 ## What remains
 
-In [the final soak](../final-check-0.7.0.md#long-runs), two rules gained matches that hit 24% and 31% of a service, and one listing of each still said 0. That has not been traced.
+That is not fixed. In 2,112 staged runs, most with a collector that was away, restarted or paused, needless matches hit over 15% of the service in 474, and the figure was over 15 points too low in 431. `known_issue_a_returning_collectors_service_is_spared` and `known_issue_collateral_holds_if_a_collectors_past_is_short` show the two.
+
+Giving null unless every collector had described its past left 3 of the 431. That change has not been tried on real processes, and is not in this release.

@@ -419,6 +419,64 @@ fn collateral_is_unknown_while_a_collector_that_may_carry_a_service_is_away() {
     assert_eq!(fingerprint(&shard, host()).collateral, None);
 }
 
+/// When the replica restarts in the next tests, long after the flood began.
+const RESTART: i64 = ONSET + 15_000;
+
+fn video() -> Vec<Kind> {
+    vec![udp(0.4, HIGH, 443, 60..=250), udp(0.3, HIGH, 443, 250..=550), udp(0.3, HIGH, 443, 1000..=1350)]
+}
+
+/// A flooded service whose packets of middling length all come through the first collector.
+fn flooded_at_sites(seed: u64) -> Shard {
+    let (mut shard, end, mut kinds) = (shard_of(3).seeded(seed), RESTART + 11_000, video());
+    shard.carry(&victim(), &[kinds.remove(1)], 13.5, -2500..end);
+    shard.copies.extend(shard.samples.drain(..).map(|(at, sample)| (at, 0, at, sample)));
+    shard.carry(&victim(), &kinds, 31.5, -2500..end);
+    shard.carry(&victim(), &[udp(1.0, HIGH, 443, 600..=600)], 350.0, ONSET..end);
+    shard
+}
+
+fn shard_of(collectors: usize) -> Shard {
+    Shard::with_collectors(vec![row("10.1.0.0/16", [100, 1000, 20_000])], collectors)
+}
+
+/// Plays everything, and asserts that no filter has hit much more of the service than it said.
+#[track_caller]
+fn assert_collateral_holds(mut shard: Shard, replica_restarts: bool) {
+    shard.play_until(RESTART);
+    if replica_restarts {
+        shard.restart_replica();
+    }
+    shard.play();
+    assert!(!shard.changes.is_empty());
+    for (at, filter) in &shard.changes {
+        let harm = shard.dropped(host(), &video(), at.ms_since(START));
+        let said = filter.fingerprint.as_ref().unwrap().collateral_share();
+        assert!(said.is_none_or(|said| harm <= said + 0.15), "it says {said:?} for {harm}{}", shard.story());
+    }
+}
+
+#[test]
+#[should_panic(expected = "it says Some(")]
+fn known_issue_collateral_holds_if_a_collectors_past_is_short() {
+    for seed in 0..16 {
+        let (mut shard, end) = (shard_of(2).seeded(seed), RESTART + 11_000);
+        shard.carry(&victim(), &video(), 70.0, -2500..end);
+        shard.carry(&victim(), &[udp(1.0, HIGH, 443, 600..=600)], 350.0, ONSET..end);
+        shard.restarts.push((0, RESTART - 5000..RESTART - 3800));
+        assert_collateral_holds(shard, true);
+    }
+}
+
+#[test]
+#[should_panic(expected = "of the service is dropped")]
+fn known_issue_a_returning_collectors_service_is_spared() {
+    let mut shard = flooded_at_sites(0);
+    (shard.dead_from, shard.dead_until) = (START.plus_ms(ONSET - 1000), START.plus_ms(ONSET + 4000));
+    shard.play();
+    assert_parted(&shard, host(), (&video(), &[udp(1.0, HIGH, 443, 600..=600)]), ONSET + 1000);
+}
+
 #[test]
 fn a_replica_that_never_saw_what_a_rule_drops_of_a_service_does_not_call_that_nothing() {
     for given in [None, Some(8500)] {
