@@ -145,6 +145,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 [Choosing a rule](../choosing-a-rule.md) has the design.
 
 - [A total's waiting picks piled up](waiting-picks-piled-up.md)
+- [An IPv6 flood with an overlong options header passes its rule](overlong-ipv6-options-pass.md)
 - [A replica that was held up gave host floods their subnet](held-replica-blocked-a-subnet.md)
 - [Mean lengths hide a carpet behind its hosts' matches](mean-lengths-hide-a-carpet.md)
 - [A total picked a subnet for a flood that had moved](total-picks-a-subnet-for-a-moved-flood.md)
@@ -213,6 +214,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 [The account](../account.md) has the design.
 
 - [Adding an enforcer restarted every count](added-enforcer-restarts-count.md)
+- [A rule ends in mid-flood, since nftables counts merged segments as one packet](merged-segments-end-a-rule.md)
 - [Adding a shard restarted the quiet count of a rule that moved to it](added-shard-restarted-a-quiet-count.md)
 - [An alert ended while its flood went on unseen](alert-ended-in-mid-flood.md)
 - [Floods that a cover blocked stayed listed as alerts](alert-outlives-its-cover.md)
@@ -317,6 +319,10 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 [The account](../account.md) and [attacks' heads](../attack-heads.md) have the design.
 
 - [A rule's record took a trusted transfer for the start of its flood](a-record-began-with-trusted-traffic.md)
+- [A wider drop takes a part of a rate-limited flood out of its upper end](wider-drop-lowers-a-load.md)
+- [A UDP flood from port 0 counts twice at an nftables edge](port-zero-counts-twice.md)
+- [A paused enforcer makes a record's peak too high](paused-enforcer-raises-a-peak.md)
+- [A cover's record takes its neighbours' usual traffic for the flood](cover-record-counts-usual-traffic.md)
 - [A blocked flood was paged and reported as not blocked](blocked-flood-paged-as-not-blocked.md)
 - [A kept rule's renewed record took it out of incidents](renewed-record-left-its-incident.md)
 - [A flood that passed was reported as blocked](passed-flood-reported-as-blocked.md)
@@ -375,6 +381,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 [Safe routes](../safe-routes.md) and [installed](../installed.md) have the design.
 
 - [A wide diversion turned an inner row's drop into a rate limit](a-diversion-opens-an-inner-rows-drop.md)
+- [Under a wider blackhole, a flood passes another edge with no alert](flood-under-a-blackhole-has-no-alert.md)
+- [An operator's drop spares the customer's own inner row](order-spares-its-own-customers-row.md)
 - [On a stale nftables bundle, a rule ended in mid-flood](a-stale-bundle-ends-a-hidden-rule.md)
 - [A stale bundle for the same GoBGP withdrew every block](a-stale-bundle-for-the-same-gobgp.md)
 - [A host was blackholed under `alert-only`](alert-only-blackholed-a-host.md)
@@ -456,6 +464,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 [Hooks](../hooks.md) has the design.
 
 - [A new leader paged before its edges had reported](new-leader-paged-before-its-edges-reported.md)
+- [An open page keeps the former customer](page-keeps-the-former-customer.md)
 - [A webhook that answered with `Connection: close` got a reset](answered-webhook-gets-a-reset.md)
 - [A FastNetMon script had the wrong bans under a cover](bans-under-covers.md)
 - [`fastnetmon-cidr` missed a `ban`](cidr-script-misses-a-ban.md)
@@ -570,6 +579,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 [Restore](../restore.md) and [the converter](../converter.md) have the design.
 
 - [A backup from an abandoned history split the controllers](backup-from-an-abandoned-history.md)
+- [A mended customer file is not taken after an upgrade from 0.4.0](mend-not-taken-after-040.md)
+- [`plan go-live` is refused after files from before a key rotation are forced](go-live-refused-after-older-keys.md)
 - [After going back to 0.3.0, history read as complete zeros](going-back-shows-zeros.md)
 - [Nodes ignored a restored cluster's rules and plans](nodes-ignore-a-restored-cluster.md)
 - [Nothing guarded what a released version's log does when it is replayed](nothing-guarded-the-replay-of-old-logs.md)
@@ -632,6 +643,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 [Plans](../plans.md) and [the customer file](../customer-file.md) have the design.
 
 - [A list lost a prefix's length, or a returning customer's limits](list-lost-a-length-or-a-customers-limits.md)
+- [An outdated download passes if a spreadsheet has moved its first line](download-loses-its-base.md)
+- [A customer file with a column of lengths is read as single addresses](customer-file-loses-its-lengths.md)
 - [A row that was listed in pieces stayed split, or lost its limits](rows-in-pieces-lose-their-limits.md)
 - [The number of an abandoned plan passed as a base](abandoned-plan-number-as-a-base.md)
 - [A reload whose client had gone was made later](abandoned-reload.md)
@@ -762,6 +775,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 [Screens](../screens.md) and [preview](../preview.md) have the design.
 
 - [An address was shown with its prefix's usage](address-had-its-prefixs-usage.md)
+- [Small faults of the commands](small-faults-of-the-commands.md)
 - [The dashboard said that built-in limits drop a flood](dashboard-said-built-in-limits-drop.md)
 - [Dialogs, labels and searches said false things](dialogs-said-false-things.md)
 - [`explain` denied a filter that an edge kept while its widening waited](explain-denied-a-working-filter.md)
@@ -798,6 +812,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 ## Others
 
 - [The age of a span overflows](age-of-a-span-overflows.md)
+- [A machine's drain follows its nodes to the machine that replaces it](drain-follows-its-nodes.md)
+- [A drain and a retirement can each rely on the other's collector](drain-beside-a-retirement.md)
 - [A steady cache's short flood was missed](cache-caution-misses-a-burst.md)
 - [A restarted controller waits long for attack records](restarted-controller-waits-for-records.md)
 - [Undisturbed windows are partial for a handover](undisturbed-windows-partial-for-a-handover.md)

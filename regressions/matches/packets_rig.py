@@ -85,17 +85,20 @@ class Line:
         sh("ip", "route", "add", "198.18.0.0/15", "dev", "inside")
         sh("ip", "route", "add", "2001:db8:100::/40", "dev", "inside")
 
-    def send(self, packets):
-        """Returns how many packets of each hop limit have come out since the last call."""
+    def carry(self, packets):
+        """Returns the packets that have come out since the last call."""
         for data in packets:
             os.write(self.files[0], rig.ethernet(data).ljust(60 * self.pads, b"\0"))
-        came = collections.Counter()
+        came = []
         try:
             while True:
-                data = os.read(self.files[1], 2000)
-                came[data[8 if data[0] >> 4 == 4 else 7] + 1] += 1
+                came.append(os.read(self.files[1], 2000))
         except BlockingIOError:
             return came
+
+    def send(self, packets):
+        """Returns how many packets of each hop limit have come out since the last call."""
+        return collections.Counter(data[8 if data[0] >> 4 == 4 else 7] + 1 for data in self.carry(packets))
 
 
 def router(rate=None):
