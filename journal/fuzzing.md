@@ -87,7 +87,7 @@ Each target ran twice more for ten minutes at a low priority on a busy machine, 
 
 | target | executions on 50277716 | findings | executions on 7e80d864 | findings |
 | --- | --- | --- | --- | --- |
-| `alarms` | 380,780 | none | 194,372 | [one overflow](bugs/age-of-a-span-overflows.md), which is open |
+| `alarms` | 380,780 | none | 194,372 | [one overflow](bugs/age-of-a-span-overflows.md) |
 | `watches` | 3,129,769 | eight inputs with [one overflow](bugs/whole-ipv6-watch-overflowed.md) | 2,252,630 | none |
 | `flows` | 2,600,977 | none | 1,521,476 | none |
 | `messages` | 561,165 | none | 277,913 | none |

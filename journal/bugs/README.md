@@ -811,10 +811,10 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 ## Others
 
-- [The age of a span overflows](age-of-a-span-overflows.md)
 - [A machine's drain follows its nodes to the machine that replaces it](drain-follows-its-nodes.md)
 - [A drain and a retirement can each rely on the other's collector](drain-beside-a-retirement.md)
 - [A steady cache's short flood was missed](cache-caution-misses-a-burst.md)
+- [The age of a span overflowed](age-of-a-span-overflows.md)
 - [A restarted controller waits long for attack records](restarted-controller-waits-for-records.md)
 - [Undisturbed windows are partial for a handover](undisturbed-windows-partial-for-a-handover.md)
 - [A rule takes another protocol after nearly every node restarts](rule-after-a-restart-takes-another-protocol.md)

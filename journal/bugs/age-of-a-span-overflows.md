@@ -1,11 +1,11 @@
-# The age of a span overflows
+# The age of a span overflowed
 
-**Found by** the `alarms` fuzz target, in the final check of 0.7.0.
+**Found by** the `alarms` fuzz target.
 
-**How it shows.** A replica with overflow checks panics in `age_of`, in `detector/choice/sight.rs`. A release build wraps, and misjudges when that span arrived.
+**How it showed.** A replica with overflow checks panicked in `age_of`, in `detector/choice/sight.rs`. A release build wrapped, and misjudged when that span arrived. It took an alarm whose time of reading was years off, as only a breached collector sends.
 
-**Cause.** The age of a piece is turned into a 32-bit number of slices, which saturates, and more slices are added to it. By the code, that takes an alarm whose times are years apart, as only a breached collector sends.
+**Cause.** A time that becomes a whole slice is held within bounds, so that sums of slices cannot overflow. The choice of a rule had its own conversion, with a fraction and without those bounds.
 
-**Fix.** None yet, since the code of the release was already being checked. The sum should saturate.
+**Fix.** Both conversions are in `Collectors`, and share the bounds. It costs nothing.
 
-**Test.** In `fuzz/`, `cargo fuzz run --sanitizer none alarms known/age-overflows` fails. CI does not run it.
+**Test.** `a_flood_is_blocked_beside_a_collector_whose_time_of_reading_is_absurd` panics at the same line without the fix.

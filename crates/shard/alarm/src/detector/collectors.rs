@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use floodwall_model::Time;
-use floodwall_wire::alarm::Alarm;
+use floodwall_wire::alarm::{Alarm, SLICE_MS};
 
 use super::choice::SILENT_MS;
 use super::holes::Holes;
@@ -21,6 +21,8 @@ const PRESENT_MS: i64 = 500;
 const HOLE_MS: i64 = 1000;
 /// How long a break in a collector's alarms is remembered, and how many are.
 const BREAKS: (i64, usize) = (180_000, 16);
+/// No time lies more slices than this from slice zero, so that sums of slices cannot overflow.
+const FARTHEST: i64 = 2 * LAST_SLICE as i64;
 
 #[derive(Clone, Default)]
 pub(super) struct AlarmStream {
@@ -83,8 +85,12 @@ impl Collectors {
     }
 
     pub(super) fn slice(&self, time: Time) -> Slice {
-        let far = i64::from(2 * LAST_SLICE);
-        (slice_of(time) - slice_of(self.origin)).clamp(-far, far) as Slice
+        (slice_of(time) - slice_of(self.origin)).clamp(-FARTHEST, FARTHEST) as Slice
+    }
+
+    /// The same with its fraction.
+    pub(super) fn exact_slice(&self, time: Time) -> f64 {
+        (time.ms_since(self.origin) as f64 / SLICE_MS as f64).clamp(-FARTHEST as f64, FARTHEST as f64)
     }
 
     /// `answered` is the number of this replica's last watch that the alarm answers.

@@ -48,7 +48,7 @@ impl Detector {
     }
 
     pub(super) fn sight(&self, case: Case<'_>, onset: Time) -> Sight {
-        let in_slices = |time: Time| time.ms_since(self.collectors.origin) as f64 / SLICE_MS as f64;
+        let in_slices = |time: Time| self.collectors.exact_slice(time);
         let newest = self.collectors.each().map(|stream| stream.read_at).max().unwrap_or(self.now);
         let (mut heard, mut unheard) = (Vec::new(), Vec::new());
         for (id, stream) in (0..).zip(self.collectors.each()) {

@@ -448,3 +448,16 @@ fn flows_of_one_second_are_never_overstated_as_evidence_or_as_totals() {
         }
     }
 }
+
+#[test]
+fn a_flood_is_blocked_beside_a_collector_whose_time_of_reading_is_absurd() {
+    for (misread_ms, from) in [1 << 50, -1 << 50].into_iter().flat_map(|ms| [(ms, 1100), (ms, 1200)]) {
+        for (flooded, per_second) in [(victim(), 400), (hosts("10.1.2.0/24"), 4000)] {
+            let mut shard = Shard::with_collectors(vec![row("10.1.0.0/16", [100, 1000, 20_000])], 3);
+            shard.send(&flooded, Udp, per_second, 1000..8000);
+            assert_eq!(shard.play_until(from), []);
+            shard.misread_ms = misread_ms;
+            assert_eq!(shard.play().len(), 1, "{misread_ms} ms from {from}");
+        }
+    }
+}

@@ -120,6 +120,8 @@ pub(crate) struct Shard {
     pub(crate) dead_until: Time,
     /// Collectors that are down for some milliseconds after `START`, and then start afresh.
     pub(crate) restarts: Vec<(usize, Range<i64>)>,
+    /// How far the first collector's alarms overstate its time of reading.
+    pub(crate) misread_ms: i64,
     /// When no collector ticks.
     pub(crate) paused: Range<i64>,
     /// What the replica's last complete window before a restart has of any target.
@@ -187,6 +189,7 @@ impl Shard {
             dossiers: VecDeque::new(),
             dead_from: Time(i64::MAX),
             dead_until: Time(i64::MAX),
+            misread_ms: 0,
             restarts: Vec::new(),
             paused: 0..0,
             window: Vec::new(),
@@ -392,6 +395,9 @@ impl Shard {
                 if self.divides && self.detector.left_places().contains(&true) {
                     let rows = &self.plans.at(now.epoch()).customers;
                     alarm = floodwall_alarm::without_rows(alarm, (true, self.detector.left_places()), rows);
+                }
+                if collector == 0 {
+                    alarm.read_at = alarm.read_at.plus_ms(self.misread_ms);
                 }
                 if let Some(sibling) = &mut self.sibling {
                     sibling.handle_time(now);
