@@ -98,6 +98,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A returning collector blocked by its old sampling rate](returning-collectors-old-rate.md)
 - [A collector that a router could not reach blocked by its old sampling rate](cut-off-collectors-old-rate.md)
 - [An expanded sFlow sample that left the device counted](expanded-sample-leaving-the-device.md)
+- [The padding after a bare IPv6 header was read as ports](padding-was-read-as-ports.md)
 
 ## Copies of one router's export
 

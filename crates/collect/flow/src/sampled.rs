@@ -10,6 +10,7 @@ use crate::{Given, Record, Skip};
 const TCP: u8 = 6;
 const UDP: u8 = 17;
 const SCTP: u8 = 132;
+const IPV6_HEADER: usize = 40;
 /// The most that link headers, padding and a checksum are taken to add to a packet.
 pub(crate) const LINK_BYTES: u64 = 64;
 
@@ -28,7 +29,7 @@ pub(crate) fn describe(
     frame_len: Option<u64>,
     record: &mut Record,
 ) -> Result<Transport, Skip> {
-    let packet = Packet::parse(link, frame)?;
+    let mut packet = Packet::parse(link, frame)?;
     if packet.is_labelled && is_pseudowire(&packet, &frame[packet.link_len..], frame_len) {
         return Err(Skip::NotIp);
     }
@@ -38,6 +39,10 @@ pub(crate) fn describe(
         // Either length may be the wrong one, unless more was sampled than the frame is said to have.
         record.is_suspect = record.bytes >= frame.len() as u64;
         record.bytes = by_header;
+    }
+    // A payload length of zero stands for a long packet only in a long frame. In a short one, what follows is padding.
+    if packet.dst.is_ipv6() && packet.len == IPV6_HEADER && record.bytes <= by_header + LINK_BYTES {
+        packet.payload = &[];
     }
     (record.src, record.dst, record.protocol) = (packet.src, packet.dst, packet.protocol);
     record.protocol_unknown = packet.dst.is_ipv6() && is_unknown_protocol(packet.protocol, packet.dst);

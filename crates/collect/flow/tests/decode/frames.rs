@@ -87,3 +87,17 @@ fn a_labelled_packet_whose_source_looks_like_an_ether_type_is_still_ip() {
     packet.splice(12..16, [8, 0, 0x45, 0]);
     assert_eq!(sampled(1, &ethernet(&[0x8847, 2, 0x0140], &packet)).unwrap().dst, ip("10.0.0.1"));
 }
+
+#[test]
+fn padding_after_a_bare_ipv6_header_is_no_ports_but_an_offloaded_packet_has_its_own() {
+    let read = |payload: &[u8], frame_len: u32| {
+        let mut packet = ipv6(17, payload);
+        packet[4..6].fill(0);
+        let mut header = sampled_header(1, &ethernet(&[0x86dd], &packet));
+        header[12..16].copy_from_slice(&frame_len.to_be_bytes());
+        let record = decode(&sflow(&[flow_sample([1, 1, 2], &[header])])).unwrap().records[0];
+        (record.protocol, record.dst_port, record.given.has(floodwall_flow::Given::PORTS))
+    };
+    assert_eq!(read(&[0; 6], 64), (17, 0, false));
+    assert_eq!(read(&tcp_syn(), 70_000), (17, 80, true));
+}
