@@ -706,6 +706,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A repeated request got an answer that was never true](repeat-got-an-answer-that-was-never-true.md)
 - [An edit that a start passed over was not reported](passed-over-edit-was-not-reported.md)
 - [A second download undid the first](second-download-undid-the-first.md)
+- [A list with both `Tenant` and `Customer` renamed every customer](tenant-beside-customer.md)
+- [A row came back from its comment under other columns](comment-outlived-its-column.md)
 
 ## Keys, tokens and bundles
 

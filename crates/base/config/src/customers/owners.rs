@@ -98,10 +98,8 @@ impl Owners {
                        unless the file is the output of `bgpq4 -j`";
         let layout = Layout::find(source).ok_or_else(|| source.error(0, missing))?;
         for read in [layout.owner, layout.prefix].map(|at| &layout.headings[at]) {
-            let is_alike = |it: &&str| {
-                Column::known(read).map_or(is_tenant(it), |column| Column::known(it) == Some(column))
-            };
-            let mut named = layout.headings.iter().filter(is_alike);
+            let column = |heading| Column::known(heading).or(is_tenant(heading).then_some(Column::Customer));
+            let mut named = layout.headings.iter().filter(|it| column(it) == column(read));
             if let (Some(first), Some(second)) = (named.next(), named.next()) {
                 return Err(source.error(
                     layout.offset,

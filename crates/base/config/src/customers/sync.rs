@@ -41,6 +41,7 @@ pub struct Synced {
 pub fn sync_rows(source: &SourceFile, mut owners: Owners, keeps_others: bool) -> Result<Synced, Error> {
     let source = &retire_comments(source)?;
     let file = Rows::read(source)?;
+    file.check_comments(source, &owners)?;
     let known = file.customers();
     let mut spellings = Spellings::of(known.iter().copied());
     // These customers' settings would not return under another spelling.
@@ -133,6 +134,10 @@ impl Rows {
             let Some((key, customer)) = RowKey::of(&record, &header).zip(name_of(&record, &header)) else {
                 continue;
             };
+            if mark.is_none() {
+                // A row's cells beyond the headings are empty, and its comment must not keep them.
+                record.truncate(header.columns.len());
+            }
             let row = Row { customer, span, record, mark };
             match (key.prefix(), mark) {
                 (None, _) => _ = with_defaults.insert(row.customer),
@@ -162,6 +167,22 @@ impl Rows {
             }
         }
         Ok(file)
+    }
+
+    /// A comment with more cells than there are headings has missed a column's deletion, and nothing says which.
+    fn check_comments(&self, source: &SourceFile, owners: &Owners) -> Result<(), Error> {
+        let (columns, comments) = (self.headings.len(), self.comments());
+        let mut used = comments.filter(|(prefix, row)| {
+            let mut listed = inside(&owners.by_prefix, **prefix).chain(holding(&owners.by_prefix, **prefix));
+            row.mark == Some(Mark::Lost) && listed.any(|(_, owner)| *owner == row.customer)
+        });
+        used.find(|(_, row)| row.record.len() > columns).map_or(Ok(()), |(_, row)| {
+            let cause = format!(
+                "this comment has {} cells under {columns} headings, and its row would return; delete the cell whose column is gone",
+                row.record.len()
+            );
+            Err(source.error(row.span.start, cause))
+        })
     }
 
     fn customers(&self) -> BTreeSet<&str> {

@@ -153,6 +153,7 @@ fn a_faulty_list_is_refused_with_its_cause() {
         ("customer,prefix,note\na,10.0.0.0/8,\"x\nb,11.0.0.0/8,\n", "line 2: a quote is left open"),
         ("{ \"a\": [\n{ \"prefix\": \"10.0.0.0\\/8\" },\n", "not the whole output"),
         ("Customer #,Customer,Prefix\n7,a,10.0.0.0/8\n", "line 1: \"Customer #\" and \"Customer\""),
+        ("Prefix,Tenant,Customer\n10.0.0.0/8,a,1007\n", "line 1: \"Tenant\" and \"Customer\""),
         ("tenant,prefix,Prefix\na,10.0.0.0/8,::1\n", "line 1: \"prefix\" and \"Prefix\""),
         ("Tenant #,Tenant,prefix\n7,#N/A,10.0.0.0/8\n", "line 2: \"#N/A\" may be a formula's error"),
         ("customer,prefix\na,10.0.0.0/8\n#N/A,11.0.0.0/8\n", "line 3: \"#N/A\" may be a formula's error"),
@@ -413,4 +414,39 @@ fn unmarked_rows_that_fill_a_lost_one_stay_as_they_are() {
     let rows = quarters("aaaa").replace("/24", "/24,200k");
     let file = format!("customer,prefix,prefix_pps\n# unlisted: a,10.0.0.0/22,200k\n{rows}");
     assert!(sync(&file, &quarters("aaaa")).text.ends_with(&rows));
+}
+
+#[test]
+fn a_comment_that_kept_the_cell_of_a_deleted_column_lends_no_limit_to_another() {
+    let (header, others) = ("customer,prefix,host_bps\n", "acme,10.0.0.0/16,2G\n");
+    for cells in ["100k,2G", "100k,"] {
+        let file = format!("{header}{others}# unlisted: bolt,10.1.0.0/16,{cells}\n");
+        for back in ["10.1.0.0/16", "10.1.7.0/24"] {
+            let list = source(&format!("customer,prefix\nacme,10.0.0.0/16\nbolt,{back}\n"));
+            let error = sync_rows(&source(&file), Owners::parse(&list).unwrap(), false).unwrap_err();
+            assert!(
+                error.to_string().contains("line 3: this comment has 4 cells under 3 headings"),
+                "{error}"
+            );
+        }
+        assert_eq!(sync(&file, "acme,10.0.0.0/16\nbolt,10.2.0.0/16\n").text, file + "bolt,10.2.0.0/16,\n");
+    }
+}
+
+#[test]
+fn a_row_with_more_cells_than_headings_leaves_and_returns() {
+    let file = "customer,prefix,host_pps\nacme,10.0.0.0/16\nbolt,10.1.0.0/16,5k,,\n";
+    let away = sync(file, "acme,10.0.0.0/16\n").text;
+    assert_eq!(sync(&away, "acme,10.0.0.0/16\nbolt,10.1.0.0/16\n").text, file.replace(",,", ""));
+}
+
+#[test]
+#[should_panic(expected = "the limit moved")]
+fn known_issue_a_comment_that_lacks_the_cell_of_an_inserted_column_lends_no_limit_to_it() {
+    let file = source(
+        "customer,prefix,host_bps,host_pps\nacme,10.0.0.0/16,,5k\n# unlisted: bolt,10.1.0.0/16,100k\n",
+    );
+    let list = Owners::parse(&source("customer,prefix\nacme,10.0.0.0/16\nbolt,10.1.0.0/16\n")).unwrap();
+    let synced = sync_rows(&file, list, false);
+    assert!(synced.is_err() || synced.unwrap().text.contains("bolt,10.1.0.0/16,,100k"), "the limit moved");
 }
