@@ -376,6 +376,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A withdrawal in mid-flood loses its last second's drops](withdrawal-loses-last-drops.md)
 - [The record of a rule that was withdrawn in mid-flood was short](withdrawn-rules-record-was-short.md)
 - [An ended attack record lost its sources](ended-record-lost-its-sources.md)
+- [The alert of a host with its own row recorded one second of its flood](host-rows-alert-recorded-one-second.md)
 
 ## Edges and their budgets
 

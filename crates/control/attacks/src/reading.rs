@@ -1,7 +1,9 @@
 //! What the account's seconds say of one attack. Nothing is added up here.
 
 use floodwall_account::{Account, Load, Second};
-use floodwall_model::{Bounds, Class, ClassLimit, ClassSet, Crossing, Epoch, Limit, Plan, Time, Volume};
+use floodwall_model::{
+    Bounds, Class, ClassLimit, ClassSet, Crossing, Epoch, Level, Limit, Plan, Time, Volume,
+};
 use floodwall_rules::Rule;
 
 use crate::curve::CurveSecond;
@@ -29,8 +31,11 @@ impl TargetLimits {
             };
         };
         let on_all = |limit| ClassLimit { classes: ClassSet::ALL, limit };
+        let is_own = |level| Level::ALL.contains(&level) && row.target(level, target.addr()) == target;
         let crossed =
             rule.evidence.as_ref().and_then(|Crossing { limit, level, built_in, .. }| match limit.classes {
+                // A narrow row is its own subnet, and the proof names only the narrowest level that it is.
+                ClassSet::ALL if *built_in && is_own(*level) => Some(on_all(row.limit(target))),
                 ClassSet::ALL if *built_in => Some(on_all(row.limits.at(*level))),
                 ClassSet::ALL => Some(on_all(row.limits.chosen(*level))),
                 classes => row.limits.by_class.iter().copied().find(|limit| limit.classes == classes),

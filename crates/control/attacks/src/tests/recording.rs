@@ -1,6 +1,8 @@
 //! What records and the live figures make of the account.
 
-use floodwall_model::{Action, Class, ClassSet, Plan, Plans, Protocol, Row, Selector};
+use floodwall_model::{
+    Action, BuiltIn, Class, ClassSet, Limit, Limits, Plan, Plans, Protocol, Row, Selector,
+};
 use floodwall_rules::{Block, Command, Measure};
 use floodwall_wire::edge::Counting;
 use rand::rngs::StdRng;
@@ -609,6 +611,17 @@ fn a_flood_that_crosses_a_built_in_limit_just_before_its_own_is_one_attack_with_
     controller.play(START..START + 40, |age| seen(Class::Ntp, if age < 20 { 5000 } else { 0 }));
     let attacks = controller.search(Search::default()).into_iter().map(|it| it.head).filter(Head::is_attack);
     assert_eq!(Vec::from_iter(attacks.map(|it| it.totals.volume().packets)), [100_000]);
+}
+
+#[test]
+fn the_alert_of_a_host_that_is_its_own_subnet_has_every_second_over_the_subnets_limit() {
+    let (mut controller, limit) = (Controller::new(), |pps| Limit { pps, bps: u64::MAX });
+    controller.alert_in_own_row(
+        Limits { host: limit(10_000), subnet: limit(1000), built_in: BuiltIn::ALL, ..Limits::NONE },
+        START,
+    );
+    controller.play(START..START + 40, |age| seen(Class::Ntp, if age < 20 { 5000 } else { 0 }));
+    assert_eq!(totals(&controller), [("Acme".into(), Some(20), 100_000)]);
 }
 
 #[test]

@@ -182,6 +182,18 @@ impl Controller {
         });
     }
 
+    /// The target has a row of its own with these limits, and crosses one that is built in.
+    pub(super) fn alert_in_own_row(&mut self, limits: Limits, epoch: Epoch) {
+        let mut plan = Plan::clone(self.plans.newest());
+        plan.customers = vec![Row { prefix: target(), limits, ..plan.customers.rows()[0].clone() }].into();
+        self.plans = Plans::new(plan.into());
+        self.decide(epoch, |evidence| Decision::Alert {
+            customer: "Acme".into(),
+            evidence: Crossing { built_in: true, ..evidence },
+            why: Unblocked::BuiltInLimit,
+        });
+    }
+
     /// Ends the rule, and hears of that second.
     pub(super) fn end(&mut self, epoch: Epoch) {
         let named = self.ledger.rules().map(|rule| (target(), rule.id().clone(), rule.version));
