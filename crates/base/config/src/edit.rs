@@ -56,10 +56,13 @@ impl Config {
 
     /// Adds nodes. The new ones come last in [`Config::nodes`]. `retired` has former nodes' last revoked generations.
     pub fn add(&self, nodes: &[Placement], retired: BTreeMap<NodeName, u32>) -> Result<Self, Error> {
+        // No replica is ever retired. One that the file lacks was undone by a restore, and its name leads to its saved minutes.
+        let (secrets, replica) = (self.secrets(), Role::Aggregator.to_string());
+        let former = secrets.holders().filter(|name| !name.starts_with(&replica));
         let taken = Tables {
             draws_keys: true,
             retired,
-            names: self.nodes().map(|node| node.name.clone()).chain(self.secrets().holders()).collect(),
+            names: self.nodes().map(|node| node.name.clone()).chain(former).collect(),
             ports: self.nodes().flat_map(|node| node.ports().map(|port| (node.host.clone(), port))).collect(),
         };
         let base_port = taken.ports.iter().map(|(_, port)| *port).min().unwrap_or(1);

@@ -145,6 +145,21 @@ fn a_retired_name_is_not_reused_and_a_refused_change_writes_nothing() {
 }
 
 #[test]
+fn a_shard_that_is_added_again_has_the_names_and_so_the_data_folders_of_its_replicas() {
+    let (_folder, config) = create(&SIZES.on_loopback());
+    let shard = config.nodes().filter_map(|node| node.shard).max().map(|last| last + 1);
+    let replicas =
+        [(); 3].map(|()| Placement { role: Role::Aggregator, shard, machine: Machine::loopback() });
+    let names = |config: &Config| Vec::from_iter(config.nodes().map(|node| node.name.clone()));
+    let first = config.add(&replicas, [].into()).unwrap();
+    fs::write(&config.source.path, &config.source.text).unwrap();
+    let again = config.add(&replicas, [].into()).unwrap();
+    assert_eq!(names(&again), names(&first));
+    let last = again.nodes().last().unwrap();
+    assert_eq!(again.secrets().generation(last).unwrap(), last.member().key_generation);
+}
+
+#[test]
 fn retiring_a_node_that_a_pull_brought_makes_no_older_copy() {
     let (_folder, mut config) = create(&SIZES.on_loopback());
     let (both, customers) = (config.source.text.clone(), config.customers_source().unwrap());

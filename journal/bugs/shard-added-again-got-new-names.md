@@ -1,0 +1,11 @@
+# A shard that was added again after a restore got new names, and lost its minutes
+
+**Found by** an independent model-run test of the operator's tools.
+
+**How it showed.** A shard was added after a backup, and the cluster was restored with its folder kept and the backup's plan pulled. `add shard` then made `aggregator-1-3` to `-5`, with empty data folders. A saved minute of 10,061 records had 2,361 from then on, and no command could undo it.
+
+**Cause.** Every name with a key in `secrets/` counted as taken, so that a retired node's key never works again. The folder still had the keys of the replicas that the restore had undone.
+
+**Fix.** A replica cannot be retired, so its name is taken only while the file has it. It gets a new key under its old name, and so opens its old data folder. If somebody deletes a running shard from the file by hand and adds it again, the folder's keys for it are replaced.
+
+**Tests.** `a_shard_that_is_added_again_has_the_names_and_so_the_data_folders_of_its_replicas` fails without the fix.
