@@ -710,6 +710,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A second download undid the first](second-download-undid-the-first.md)
 - [A list with both `Tenant` and `Customer` renamed every customer](tenant-beside-customer.md)
 - [A row came back from its comment under other columns](comment-outlived-its-column.md)
+- [An unquoted comma in a list gave prefixes to the wrong customer](list-had-a-cell-too-many.md)
 
 ## Keys, tokens and bundles
 

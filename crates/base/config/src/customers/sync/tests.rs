@@ -153,6 +153,8 @@ fn a_faulty_list_is_refused_with_its_cause() {
         ("customer,prefix,note\na,10.0.0.0/8,\"x\nb,11.0.0.0/8,\n", "line 2: a quote is left open"),
         ("{ \"a\": [\n{ \"prefix\": \"10.0.0.0\\/8\" },\n", "not the whole output"),
         ("Customer #,Customer,Prefix\n7,a,10.0.0.0/8\n", "line 1: \"Customer #\" and \"Customer\""),
+        ("prefix,customer\n10.0.0.0/8,Bolt, Inc.\n", "line 2: \"Inc.\" is in column 3, which has no heading"),
+        ("Prefix,Notes,Tenant\n10.0.0.0/8,rack 4, row 2,a\n", "line 2: \"a\" is in column 4"),
         ("Prefix,Tenant,Customer\n10.0.0.0/8,a,1007\n", "line 1: \"Tenant\" and \"Customer\""),
         ("tenant,prefix,Prefix\na,10.0.0.0/8,::1\n", "line 1: \"prefix\" and \"Prefix\""),
         ("Tenant #,Tenant,prefix\n7,#N/A,10.0.0.0/8\n", "line 2: \"#N/A\" may be a formula's error"),

@@ -1,0 +1,11 @@
+# An unquoted comma in a list gave prefixes to the wrong customer
+
+**Found by** an independent model-run test of the operator's tools.
+
+**How it showed.** A script wrote `Bolt, Inc.` and `Bolt, Ltd.` with no quotes. `sync` exited 0 and merged them into one customer. A comma in a note before the tenant gave a prefix to a customer called `row 2`.
+
+**Cause.** A list's line was never compared with its headings, as a row of the customer file is.
+
+**Fix.** A filled cell beyond the headings is refused, with the customer file's message. A list with an unheaded column of notes needs a heading, as the changelog says. If the line's last cell is empty, it still passes for one with a needless separator at its end.
+
+**Tests.** `a_faulty_list_is_refused_with_its_cause` fails without the fix.
