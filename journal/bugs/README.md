@@ -614,6 +614,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A restore deleted attack records](restore-deleted-attack-records.md)
 - [A new certificate authority ended every drain in silence](new-authority-ended-drains.md)
 - [A shard that was added again after a restore got new names, and lost its minutes](shard-added-again-got-new-names.md)
+- [Two of the manual's recipes left out a step](two-recipes-left-out-a-step.md)
 
 ## Controllers, elections and provisional filters
 
