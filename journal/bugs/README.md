@@ -77,7 +77,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 [What is a sample](../what-is-a-sample.md) has the design.
 
 - [A collector kept a rate that was replaced early in a cut, or while it was isolated](rate-replaced-in-a-cut.md)
-- [A rate that was heard on an empty disk passed for a change](empty-disk-made-a-rate-new.md)
+- [A rate that is heard on an empty disk passes for a change](empty-disk-made-a-rate-new.md)
 - [A collector forgot a rate that had just been announced again](repeated-rate-was-forgotten.md)
 - [An announced rate was never forgotten](announced-rates-never-lapsed.md)
 - [An IPv6 extension header was taken for a protocol](extension-header-as-protocol.md)

@@ -115,9 +115,6 @@ impl Collector {
 
     pub(crate) fn recollect(&mut self, roster: &Roster, sent_at: Option<Time>) {
         self.intake.exporters.recollect(roster, sent_at > self.saved_at.max(self.recollected_at));
-        if let Some(sent_at) = sent_at.filter(|_| sent_at > self.saved_at) {
-            self.intake.exporters.recall_rate_dates(roster, sent_at);
-        }
         self.recollected_at = self.recollected_at.max(sent_at);
         self.believes_at = self.believes_at.map(|at| at.min(self.intake.sink.now.instant + VOUCHING[1]));
     }
@@ -126,7 +123,6 @@ impl Collector {
     pub(crate) fn recall_exporters(&mut self, roster: &Roster, sent_at: Time) {
         if Some(sent_at) > self.saved_at.max(self.recollected_at) {
             self.intake.exporters.recall(roster);
-            self.intake.exporters.recall_rate_dates(roster, sent_at);
         }
     }
 

@@ -19,8 +19,6 @@ use crate::collector::Collector;
 #[derive(Default)]
 pub(crate) struct Keepers {
     roster: Roster,
-    /// When `roster` was last due to be sent.
-    renewed_at: Time,
     /// The replicas that have given their copies back, and whether each has been sent `roster` since.
     has_roster: BTreeMap<NodeName, bool>,
     /// The newest roster that has been passed on of each other collector, and when that sent it.
@@ -71,10 +69,8 @@ impl Keepers {
         // A router may only now have been found silent.
         self.others.values().for_each(|(other, _)| collector.forget_missed_rates(other));
         let roster = collector.exporters().roster();
-        // A newer copy shows that its rates have held beside another collector's different ones.
-        let differs = |(other, _): &(Roster, _)| other.began_to_differ(&roster, self.renewed_at..now);
-        if roster != self.roster || self.others.values().any(differs) {
-            (self.roster, self.renewed_at) = (roster, now);
+        if roster != self.roster {
+            self.roster = roster;
             self.has_roster.values_mut().for_each(|has_roster| *has_roster = false);
         }
         for (replica, has_roster) in self.has_roster.iter_mut().filter(|(_, has_roster)| !**has_roster) {

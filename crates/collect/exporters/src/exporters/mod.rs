@@ -1,6 +1,5 @@
 //! All the exporters of one collector.
 
-mod former_rates;
 mod intake;
 mod roster;
 
@@ -11,7 +10,6 @@ use floodwall_flow::{Datagram, Decoder, Header, Record, StreamId};
 use floodwall_model::{Epoch, ExporterHealth, Instant, Slack, Time};
 use floodwall_wire::gap::Awaited;
 
-use self::former_rates::FormerRates;
 pub use self::roster::Roster;
 use crate::agents::Agents;
 use crate::duplicates::Duplicates;
@@ -121,8 +119,7 @@ pub struct Exporters {
     /// How many replicas have said so.
     recollections: usize,
     /// When each domain's rates were first heard, as of a revision of the decoder.
-    rates_since: (u64, BTreeMap<roster::Rates, Time>),
-    former_rates: FormerRates,
+    rates_since: (u64, BTreeMap<(floodwall_flow::Domain, u64), Time>),
     /// When the rates on its disk were last known to hold, for each exporter.
     loaded_rates_held_at: BTreeMap<IpAddr, Time>,
     now: Ms,
@@ -167,7 +164,6 @@ impl Exporters {
             recollecting_until: LONG_AGO,
             recollections: 0,
             rates_since: Default::default(),
-            former_rates: FormerRates::default(),
             loaded_rates_held_at: BTreeMap::new(),
             now,
             reviewed_at: now,

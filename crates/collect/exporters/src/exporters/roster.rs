@@ -7,7 +7,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
-use std::ops::{Range, RangeInclusive};
 
 use floodwall_flow::{Domain, StreamId};
 use floodwall_model::{Epoch, Time};
@@ -43,35 +42,17 @@ pub struct Roster {
     /// See [`floodwall_flow::Decoder::rate_digests`].
     rates: BTreeSet<u64>,
     /// See [`floodwall_flow::Decoder::domain_rates`].
-    pub(super) domain_rates: BTreeMap<Rates, Term>,
+    domain_rates: BTreeMap<(Domain, u64), Term>,
     /// The streams that windows wait for, and when each silent one was last heard.
     streams: BTreeMap<StreamId, Option<Epoch>>,
 }
 
-impl Roster {
-    /// Whether it has rates from this time for a domain to which `own` gives only others.
-    pub fn began_to_differ(&self, own: &Self, during: Range<Time>) -> bool {
-        self.domain_rates.iter().any(|(rates @ (domain, _), term)| {
-            during.contains(&term.since)
-                && !own.domain_rates.contains_key(rates)
-                && own.domain_rates.range(of_domain(*domain)).next().is_some()
-        })
-    }
-}
-
-/// A domain, and the hash of its rates.
-pub(super) type Rates = (Domain, u64);
-
-pub(super) fn of_domain(domain: Domain) -> RangeInclusive<Rates> {
-    (domain, 0)..=(domain, u64::MAX)
-}
-
 /// When a collector has known a domain to have some rates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Term {
-    pub(super) since: Time,
+struct Term {
+    since: Time,
     /// `None` while its exporter is being heard.
-    pub(super) until: Option<Epoch>,
+    until: Option<Epoch>,
 }
 
 impl Exporters {
@@ -96,7 +77,6 @@ impl Exporters {
             roster.former_names.extend(exporter.former_name.map(|former| (name, former)));
         }
         for (&rates @ ((name, ..), _), &since) in &self.rates_since.1 {
-            let since = self.former_rates.since(rates).unwrap_or(since);
             roster
                 .domain_rates
                 .insert(rates, Term { since, until: self.rates_held_at(name).map(Time::epoch) });
@@ -158,20 +138,11 @@ impl Exporters {
         }
     }
 
-    /// Takes the dates of rates from a copy of its roster that is newer than its disk.
-    pub fn recall_rate_dates(&mut self, roster: &Roster, sent_at: Time) {
-        self.former_rates.recall(roster, sent_at);
-    }
-
     pub(super) fn date_new_rates(&mut self, now: Time) {
         let (revision, known) = &self.rates_since;
         if *revision != self.decoder.revision() {
             let since = |rates| *known.get(&rates).unwrap_or(&now);
-            let current = self.decoder.domain_rates();
-            for (domain, _) in known.keys().filter(|rates| !current.contains(rates)) {
-                self.former_rates.note_change(*domain);
-            }
-            let dated = current.into_iter().map(|rates| (rates, since(rates)));
+            let dated = self.decoder.domain_rates().into_iter().map(|rates| (rates, since(rates)));
             self.rates_since = (self.decoder.revision(), dated.collect());
         }
     }
@@ -179,7 +150,6 @@ impl Exporters {
     /// Forgets the saved rates of each domain to which another roster has given others since. Rates that differed before
     /// show nothing, since a router may send each collector the flows of another sampler.
     pub fn compare_rates(&mut self, other: &Roster) {
-        self.former_rates.compare(other);
         let newer = other
             .domain_rates
             .iter()
@@ -195,7 +165,7 @@ impl Exporters {
         self.date_new_rates(Time(self.now + self.windows.shift()));
         let mut outdated = BTreeSet::new();
         for (rates @ &(domain @ (name, ..), _), since) in &self.rates_since.1 {
-            let theirs = other.domain_rates.range(of_domain(domain));
+            let theirs = other.domain_rates.range((domain, 0)..=(domain, u64::MAX));
             let changed_at = theirs.map(|(_, term)| term.since).max();
             if !other.domain_rates.contains_key(rates)
                 && changed_at.is_some_and(|at| *since < at && self.may_have_missed(domain, at))
