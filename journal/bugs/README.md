@@ -78,7 +78,6 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 - [A collector kept a rate that was replaced early in a cut, or while it was isolated](rate-replaced-in-a-cut.md)
 - [A rate that is heard on an empty disk passes for a change](empty-disk-made-a-rate-new.md)
-- [A collector forgot a rate that had just been announced again](repeated-rate-was-forgotten.md)
 - [An announced rate was never forgotten](announced-rates-never-lapsed.md)
 - [An IPv6 extension header was taken for a protocol](extension-header-as-protocol.md)
 - [A router with no ports got its UDP floods blocked as fragments only](no-ports-taken-for-fragments.md)

@@ -120,16 +120,6 @@ impl Decoder {
         self.sessions.forget_rates(exporter.to_canonical());
     }
 
-    /// An exporter has been silent, and may have announced other rates meanwhile.
-    pub fn await_repeats(&mut self, exporter: IpAddr) {
-        self.sessions.await_repeats(exporter.to_canonical());
-    }
-
-    /// Whether each of a domain's rates has been announced since [`Self::await_repeats`].
-    pub fn has_repeated_rates(&self, domain: Domain) -> bool {
-        self.sessions.has_repeated_rates(domain)
-    }
-
     /// A hash of each stream's announced rates. It is the same after saving and loading.
     pub fn rate_digests(&self) -> BTreeSet<u64> {
         self.sessions.rate_digests()

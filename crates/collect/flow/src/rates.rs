@@ -119,9 +119,6 @@ pub(crate) struct Rates {
     by_interface: bool,
     #[serde(skip)]
     heard: Heard,
-    /// Those that have not been announced since the exporter's last silence.
-    #[serde(skip)]
-    awaited: BTreeSet<Subject>,
     /// How often one has been announced.
     #[serde(skip)]
     pub(crate) statements: u64,
@@ -151,14 +148,6 @@ impl Rates {
         self.loaded_as = None;
     }
 
-    pub(crate) fn await_repeats(&mut self) {
-        self.awaited = self.announced.keys().copied().collect();
-    }
-
-    pub(crate) fn are_repeated(&self) -> bool {
-        !self.awaited.iter().any(|subject| self.announced.contains_key(subject))
-    }
-
     pub(crate) fn vary_by_interface(&self) -> bool {
         self.by_interface
     }
@@ -174,7 +163,6 @@ impl Rates {
     /// Notes an announcement; a rate of `None` takes back the old one. Returns whether it is news.
     pub(crate) fn announce(&mut self, sampler: Option<u64>, scope: Scope, rate: Option<NonZeroU32>) -> bool {
         let key = (sampler, scope);
-        self.awaited.remove(&key);
         let Some(rate) = rate else {
             self.heard.forget(key);
             return self.announced.remove(&key).is_some();
@@ -221,9 +209,6 @@ impl Rates {
                 .entry(selector)
                 .and_modify(|times: &mut NonZeroU32| *times = times.saturating_add(1))
                 .or_insert(NonZeroU32::MIN);
-        }
-        for selector in stages.keys() {
-            self.awaited.remove(&(Some(sequence), Scope::Stage(*selector)));
         }
         if self.stages(sequence).eq(stages.clone()) {
             return false;

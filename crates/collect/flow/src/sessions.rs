@@ -183,15 +183,6 @@ impl Sessions {
         self.revision += 1;
     }
 
-    pub(crate) fn await_repeats(&mut self, address: IpAddr) {
-        self.sessions.range_mut(keys_of(address)).for_each(|(_, it)| it.announced.rates.await_repeats());
-    }
-
-    pub(crate) fn has_repeated_rates(&self, domain @ (address, ..): Domain) -> bool {
-        let own = self.sessions.range(keys_of(address)).filter(|(key, _)| key.without_port() == domain);
-        own.filter(|(_, it)| !it.run.is_replaced).all(|(_, it)| it.announced.rates.are_repeated())
-    }
-
     pub(crate) fn withhold_rates(&mut self) {
         for (key, session) in &mut self.sessions {
             let (digest, rates) = (session.rate_digest(*key), &mut session.announced.rates);

@@ -136,11 +136,6 @@ impl Exporter {
         now - self.last_heard > WARM_UP && self.awaited().all(|stream| stream.is_silent(now))
     }
 
-    /// Whether a datagram that arrives now ends a silence.
-    pub(crate) fn is_returning(&self, now: Ms) -> bool {
-        self.has_fallen_silent(now) && self.is_heard()
-    }
-
     /// A moment at the collector, less the path's delay. This exporter's streams know no other time.
     pub(crate) fn local(&self, moment: Ms) -> Ms {
         moment - Ms::from(self.router.path_delay_ms)
@@ -203,7 +198,7 @@ impl Exporter {
         remembers_since: Ms,
         outlet: &mut Outlet<'_, F>,
     ) {
-        if self.is_returning(arrived) {
+        if self.has_fallen_silent(arrived) && self.is_heard() {
             let silence = Span { from: self.last_heard, to: arrived };
             let unchecked = self.silence.filter(|_| self.has_unchecked_rates);
             self.silence = Some(unchecked.map_or(silence, |it| it.cover(silence)));

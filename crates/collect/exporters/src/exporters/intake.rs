@@ -50,9 +50,6 @@ impl Exporters {
         if is_stale {
             self.decoder.forget(name);
         }
-        if exporter.is_returning(arrived) {
-            self.decoder.await_repeats(name);
-        }
         let seen = self.duplicates.check(&header, payload, arrived);
         let is_open = !matches!(identity, Identity::New(_));
         header.stream = match identity {

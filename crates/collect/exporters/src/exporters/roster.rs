@@ -168,7 +168,7 @@ impl Exporters {
             let theirs = other.domain_rates.range((domain, 0)..=(domain, u64::MAX));
             let changed_at = theirs.map(|(_, term)| term.since).max();
             if !other.domain_rates.contains_key(rates)
-                && changed_at.is_some_and(|at| *since < at && self.may_have_missed(domain, at))
+                && changed_at.is_some_and(|at| *since < at && self.may_have_missed(name, at))
             {
                 outdated.insert(name);
             }
@@ -182,13 +182,12 @@ impl Exporters {
         }
     }
 
-    /// Whether a domain may have gone unheard at a time, and has not announced all of its rates since.
-    fn may_have_missed(&self, domain @ (name, ..): Domain, at: Time) -> bool {
+    /// Whether an exporter may have gone unheard at a time.
+    fn may_have_missed(&self, name: IpAddr, at: Time) -> bool {
         let exporter = self.exporters.get(&name).filter(|it| it.is_heard());
         let noted =
             Span { from: at.0 - self.windows.shift() - NOTED_WITHIN, to: at.0 - self.windows.shift() };
-        let was_silent = exporter.and_then(|it| it.silence).is_some_and(|silence| silence.overlaps(noted));
-        (was_silent && !self.decoder.has_repeated_rates(domain))
+        exporter.and_then(|it| it.silence).is_some_and(|silence| silence.overlaps(noted))
             || (exporter.is_none_or(|it| it.has_fallen_silent(self.now))
                 && self.rates_held_at(name) < Some(at))
     }

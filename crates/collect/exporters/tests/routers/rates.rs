@@ -188,21 +188,3 @@ fn a_rate_is_forgotten_only_if_another_collector_heard_it_replaced_during_a_sile
         assert_eq!(rig.run_to(25_000).counted.iter().any(|flow| flow.at > 20_000), counts, "{case:?}");
     }
 }
-
-#[test]
-fn a_rate_is_kept_if_it_has_been_announced_since_the_silence_in_which_another_collector_heard_another() {
-    let router =
-        |rate| Rig::with(Format::NetflowV9, |it| (it.head.rate, it.head.options) = (0, Some((rate, 0))));
-    // The silence before which it was last announced, if any.
-    for (last_before, counts) in [(Some(8_000), false), (Some(28_000), false), (None, true)] {
-        let mut other = router(4000);
-        other.run_to(32_000).router().head.options = Some((1000, 0));
-        let other = other.run_to(40_000).exporters.roster();
-        let mut rig = router(4000);
-        let is_cut = |at| [8_000..20_000, 28_000..40_000].iter().any(|cut| cut.contains(&at));
-        rig.network(move |at| if is_cut(at) { vec![] } else { vec![1] });
-        rig.run_to(last_before.unwrap_or(42_000)).router().head.options = None;
-        rig.run_to(42_000).exporters.forget_missed_rates(&other);
-        assert_eq!(rig.run_to(45_000).counted.iter().any(|flow| flow.at > 42_000), counts, "{last_before:?}");
-    }
-}
