@@ -229,7 +229,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A cover could end over an inner row's flood that was partly hidden](inner-rows-flood-in-two-parts.md)
 - [A cover of subnets ended late after their limit was raised](cover-outlasted-a-raised-subnet-limit.md)
 - [A flood at 16 times a total got no reserved place](large-total-got-no-reserved-place.md)
-- [A host's rule ended while its drops kept the customer's total under its limit](rule-ends-while-its-total-is-flooded.md)
+- [A host's rule ends while its drops keep the customer's total under its limit](rule-ends-while-its-total-is-flooded.md)
 - [A flow cache that carries none of a flood holds its rule for a timeout](usual-long-flows-hold-a-rule.md)
 - [Four simulator seeds in which a rule ends late](late-ends-in-four-seeds.md)
 - [A lower budget during a pause unblocked floods](lower-budget-in-a-pause.md)

@@ -102,8 +102,6 @@ pub enum Message {
     /// Each lookout has an alarm lane of its own.
     LookoutAlarm(floodwall_model::Lookout, alarm::Alarm),
     LookoutWatch(floodwall_model::Lookout, alarm::Watch),
-    /// The customers whose totals a shard should read, though no rule is for them. It is sent every second while there are any.
-    ReadTotals(Vec<String>),
 }
 
 impl Message {
@@ -139,9 +137,7 @@ impl Message {
             Self::Replica(_) | Self::Minutes(_) => (from, to) == (Aggregator, Aggregator),
 
             Self::Evidence(_) => (from, to) == (Aggregator, Controller),
-            Self::Carriers(_) | Self::RuledForTotals(_) | Self::ReadTotals(_) => {
-                (from, to) == (Controller, Aggregator)
-            }
+            Self::Carriers(_) | Self::RuledForTotals(_) => (from, to) == (Controller, Aggregator),
             Self::WantDrops(_) => (from, to) == (Controller, Enforcer),
             Self::Drops(_) => (from, to) == (Enforcer, Controller),
 

@@ -19,7 +19,7 @@ pub struct Readings {
     /// By wide rule, the traffic to this shard's rows inside it that its filter hits. A counter for the whole target has that too.
     /// With it comes the highest load that it puts on any target in those rows.
     pub inner_rows: Vec<(IpNet, ByClass, f32)>,
-    /// The customers whose totals have rules, or were asked for. These are only lower bounds unless `is_all_heard`.
+    /// The customers whose totals have rules. These are only lower bounds unless `is_all_heard`.
     pub customers: Vec<(String, CustomerExport)>,
 }
 

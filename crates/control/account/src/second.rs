@@ -252,13 +252,6 @@ impl Second {
         parts
     }
 
-    /// The least that the filter hit of some classes, less what may be trusted sources' or inner rows' traffic.
-    pub fn surely_hit(&self, classes: ClassSet) -> Volume {
-        let hit: Volume = self.hit_parts(classes).into_iter().map(|(_, part)| part).sum();
-        let offered = self.offered(classes).least.less(self.inner_allowance).larger(self.in_own_row(classes));
-        hit.zip(offered, u64::min)
-    }
-
     /// The least that only ending orders stopped of some classes, by counter. A second from before the filter last changed has
     /// none, since a match may have come for that traffic.
     pub fn left_to_ending_orders(&self, classes: ClassSet) -> Vec<(ClassSet, Volume)> {

@@ -45,13 +45,6 @@ impl Account {
         std::mem::take(&mut self.customers.changed)
     }
 
-    /// What no rule matched of a total, in the seconds for which everything has been heard. The newest is first.
-    pub fn left_of_total(&self, customer: &str) -> impl Iterator<Item = (Epoch, Volume)> {
-        self.customers.seconds.iter().rev().filter_map(move |(epoch, second)| {
-            second.get(customer).filter(|(_, is_whole)| *is_whole).map(|(export, _)| (*epoch, export.left))
-        })
-    }
-
     /// Notes in a target's book whether the verdict on its customer's total is lacking.
     pub fn doubt_total(&mut self, target: IpNet, epoch: Epoch, is_doubted: bool) {
         let book = self.books.get_mut(&target);

@@ -213,11 +213,8 @@ impl Task {
             plan.replicas(plan.shard_for(target).unwrap_or(0))
                 .for_each(|it| _ = self.handle.0.net.send(&it.name, &message));
         }
-        let ruled = std::mem::take(&mut counted.ruled_for_totals).into_iter();
-        let to_read = std::mem::take(&mut counted.totals_to_read).into_iter();
-        let ruled = ruled.map(|(shard, targets)| (shard, Message::RuledForTotals(targets)));
-        for (shard, message) in ruled.chain(to_read.map(|(shard, names)| (shard, Message::ReadTotals(names))))
-        {
+        for (shard, targets) in std::mem::take(&mut counted.ruled_for_totals) {
+            let message = Message::RuledForTotals(targets);
             plan.replicas(shard).for_each(|it| _ = self.handle.0.net.send(&it.name, &message));
         }
         let is_all = counted.is_all;

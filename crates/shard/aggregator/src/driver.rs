@@ -289,7 +289,6 @@ impl Driver {
             Input::Message(_, Message::RuledForTotals(targets)) => {
                 self.replica.handle_ruled_for_totals(&targets)
             }
-            Input::Message(_, Message::ReadTotals(names)) => self.replica.handle_totals_to_read(&names),
             Input::Message(peer, Message::Awaited(awaited)) => {
                 self.replica.handle_awaited(&peer.name, awaited)
             }

@@ -9,7 +9,6 @@ mod count;
 mod ends;
 mod held;
 mod misses;
-mod sagged;
 mod steps;
 mod terms;
 mod totals;
@@ -37,7 +36,6 @@ pub struct Counts {
     /// Only those that replicas read.
     alerts: BTreeMap<IpNet, Count>,
     totals: totals::Totals,
-    sagged: sagged::Sagged,
     /// The ledger's, when it was last followed.
     stamp: Option<u64>,
     time: TimeSteps,
@@ -52,8 +50,6 @@ pub struct Counted {
     pub unread: Vec<(IpNet, Carriers)>,
     /// The targets that have rules for totals, by the shards that should be told.
     pub ruled_for_totals: BTreeMap<ShardId, Vec<IpNet>>,
-    /// The customers whose totals may need other rules, by the shards that should be told.
-    pub totals_to_read: BTreeMap<ShardId, Vec<String>>,
     pub(crate) rules: Vec<(IpNet, Standing)>,
     /// Each alert's last second over a limit, and its quiet ones since.
     pub(crate) alerts: Vec<(IpNet, Epoch, RangeSet<Epoch>)>,
@@ -137,10 +133,9 @@ impl Counts {
         let is_all = changes.len() < most;
         let cluster =
             is_all.then(|| Heard { shards: account.shards().clone(), silent_edges: account.silent_edges() });
-        let (unread, totals_to_read, rules, alerts, unseen) = Default::default();
+        let (unread, rules, alerts, unseen) = Default::default();
         let ruled_for_totals = self.totals.poll_named(context.plan, context.now.epoch());
-        let mut counted =
-            Counted { ruled_for_totals, totals_to_read, is_all, unread, rules, alerts, unseen, cluster };
+        let mut counted = Counted { ruled_for_totals, is_all, unread, rules, alerts, unseen, cluster };
         for (target, epochs) in changes {
             if let Some(rule) = ledger.rule(target) {
                 if !self.totals.takes(target, &epochs, context.plan) {
@@ -178,15 +173,6 @@ impl Counts {
         for (rules, verdicts) in judged {
             for rule in rules {
                 let seconds = verdicts.iter().map(|(epoch, verdict)| (*epoch, Some(verdict)));
-                counted
-                    .rules
-                    .extend(self.count_rule(account, rule, seconds, context).map(|it| (rule.target(), it)));
-            }
-        }
-        if let Some(needed) = self.sagged.poll(&self.rules, account, context) {
-            counted.totals_to_read = self.sagged.named(context.plan);
-            for (rule, epoch) in needed {
-                let seconds = [(epoch, Some(&Verdict::Flood))].into_iter();
                 counted
                     .rules
                     .extend(self.count_rule(account, rule, seconds, context).map(|it| (rule.target(), it)));

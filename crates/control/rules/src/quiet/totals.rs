@@ -20,7 +20,7 @@ pub(super) struct Totals {
     named_in: Epoch,
 }
 
-pub(super) fn row_with_total(target: IpNet, plan: &Plan) -> Option<&Row> {
+fn row_with_total(target: IpNet, plan: &Plan) -> Option<&Row> {
     plan.customers.row_around(target).filter(|row| row.limits.total().is_some())
 }
 

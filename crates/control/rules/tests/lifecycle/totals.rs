@@ -216,82 +216,12 @@ fn known_issue_a_slow_commit_gives_a_total_no_more_rules_than_it_needs() {
     assert_eq!(rig.targets(), HOSTS[..3]);
 }
 
-/// A host has a rule for its own limit of 1,000. The rest of its customer gets so much of a total of 2,000.
-fn ruled_beside(rest: u64) -> Rig {
+#[test]
+#[should_panic(expected = "the rule has ended")]
+fn known_issue_a_hosts_own_rule_stays_while_its_drops_would_put_the_total_over() {
     let mut rig = Rig::new();
     set_total(&mut rig, Some(2000));
     rig.flood(VICTIM, Class::Udp);
-    rig.left_of_total = Some(rest);
-    rig
-}
-
-fn dropping(packets: u64) -> Second {
-    Second::quiet().dropped([Some(packets / 2); 2])
-}
-
-#[test]
-fn a_hosts_own_rule_stays_while_its_drops_would_put_the_total_over() {
-    for second in [dropping(800), Second::seen(&[(Class::Udp, 800)])] {
-        let mut rig = ruled_beside(1500);
-        assert_eq!(assert_held(&mut rig, &second), Held::Flood);
-        assert_goes_on_time(&mut rig, &dropping(400));
-    }
-}
-
-#[test]
-fn one_low_second_of_the_rest_does_not_free_a_rule_that_the_total_needs() {
-    let mut rig = ruled_beside(1500);
-    for (rest, seconds) in [(1500, 10), (800, 1), (1500, 1)] {
-        rig.left_of_total = Some(rest);
-        rig.pass(seconds, &dropping(800));
-    }
-    assert_held(&mut rig, &dropping(800));
-}
-
-#[test]
-fn of_the_rules_whose_floods_have_sagged_a_total_keeps_only_the_heaviest_that_it_needs() {
-    let mut rig = ruled_beside(1500);
-    rig.flood(HOSTS[0], Class::Udp);
-    let second = Second { apart: Some((net(HOSTS[0]), dropping(200).into())), ..dropping(400) };
-    rig.pass(64, &second);
-    assert_eq!(rig.targets(), [VICTIM]);
-    rig.left_of_total = Some(1700);
-    assert_held(&mut rig, &second);
-}
-
-#[test]
-fn a_hosts_usual_traffic_does_not_hold_its_rule_while_a_flood_on_others_fills_the_total() {
-    let mut rig = ruled_beside(1000);
-    rig.pass(10, &dropping(3000));
-    rig.left_of_total = Some(1900);
-    assert_goes_on_time(&mut rig, &dropping(800));
-
-    let mut rig = ruled_beside(1900);
-    pick(&mut rig, HOSTS[0]);
-    rig.pass(65, &dropping(800));
-    assert_eq!(rig.targets(), [HOSTS[0]]);
-}
-
-#[test]
-fn a_total_that_is_over_without_a_hosts_traffic_or_is_not_read_does_not_hold_its_rule() {
-    for rest in [Some(2500), None] {
-        let mut rig = ruled_beside(0);
-        rig.left_of_total = rest;
-        assert_goes_on_time(&mut rig, &dropping(400));
-    }
-}
-
-#[test]
-fn traffic_that_a_hosts_rule_spares_does_not_hold_it_for_the_total() {
-    assert_goes_on_time(&mut ruled_beside(1900), &Second::seen(&[(Class::Tcp, 800)]));
-}
-
-#[test]
-#[should_panic(expected = "a host's own rule has ended")]
-fn known_issue_a_hosts_own_rule_stays_for_a_total_that_has_picks() {
-    let mut rig = ruled_beside(1500);
-    rig.pass(10, &dropping(3000));
-    pick(&mut rig, HOSTS[0]);
-    rig.pass(70, &dropping(800));
-    assert!(rig.targets().contains(&VICTIM.into()), "a host's own rule has ended");
+    rig.left_of_total = Some(1500);
+    assert_held(&mut rig, &Second::quiet().dropped([Some(400), Some(400)]));
 }

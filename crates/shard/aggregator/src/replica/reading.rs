@@ -66,10 +66,6 @@ impl Replica {
         self.detector.handle_ruled_for_totals(targets);
     }
 
-    pub fn handle_totals_to_read(&mut self, names: &[String]) {
-        self.detector.handle_totals_to_read(names);
-    }
-
     pub(super) fn handle_attributions(
         &mut self,
         collector: CollectorId,

@@ -63,8 +63,6 @@ pub(super) struct Customer {
     turn: Option<(Time, bool)>,
     /// The targets that have rules for the total, and when a controller last said so.
     ruled: BTreeMap<IpNet, Time>,
-    /// When a controller last asked for its readings for the sake of other rules.
-    wanted_at: Option<Time>,
     /// When the total with their traffic was last looked at, and when it was last over the limit.
     looked_at: Time,
     over_at: Option<Time>,
@@ -154,7 +152,6 @@ impl Detector {
                 peaks: BTreeMap::new(),
                 turn: None,
                 ruled: BTreeMap::new(),
-                wanted_at: None,
                 looked_at: now,
                 over_at: None,
             };
@@ -231,8 +228,7 @@ impl Detector {
 
     fn keep_if_needed(&mut self, name: String, customer: Customer) {
         let is_needed = self.now < customer.track.warm_until
-            || !customer.picks.is_empty()
-            || customer.is_read()
+            || !(customer.picks.is_empty() && customer.ruled.is_empty())
             || !self.collectors.have_answered(customer.track.asked.0, self.now);
         if is_needed {
             self.customers.watched.insert(name, customer);
@@ -251,7 +247,6 @@ impl Detector {
         self.new_proofs += customer.picks.len().saturating_sub(stand_in.picks.len()) as u64;
         customer.track.follow(&stand_in.track);
         customer.ruled = std::mem::take(&mut stand_in.ruled);
-        customer.wanted_at = stand_in.wanted_at;
         customer.forget_unnamed(basis.at);
         customer.due = customer.due.plus_ms(self.now.ms_since(basis.at));
         let ruled = customer.prefixes.iter().flat_map(|prefix| self.ruled_since(basis, *prefix));

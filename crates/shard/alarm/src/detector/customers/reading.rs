@@ -19,11 +19,6 @@ const GONE_MS: i64 = 5000;
 impl Customer {
     pub(super) fn forget_unnamed(&mut self, now: Time) {
         self.ruled.retain(|_, named_at| now.ms_since(*named_at) < NAMED_MS);
-        self.wanted_at.take_if(|at| now.ms_since(*at) >= NAMED_MS);
-    }
-
-    pub(super) fn is_read(&self) -> bool {
-        !self.ruled.is_empty() || self.wanted_at.is_some()
     }
 }
 
@@ -38,21 +33,11 @@ impl Detector {
         }
     }
 
-    /// Takes the customers whose totals are to be read, though no rule is for them.
-    pub fn handle_totals_to_read(&mut self, names: &[String]) {
-        let now = self.now;
-        for name in names {
-            if let Some(customer) = self.watch_customer(name, now.plus_ms(-LEAD_MS)) {
-                customer.wanted_at = Some(now);
-            }
-        }
-    }
-
     /// What has come of a second, for each customer that is read and was watched throughout.
     pub fn customer_readings(&self, epoch: Epoch) -> Vec<(String, CustomerExport)> {
         let (start, end) = (Time::start_of(epoch), self.slice(Time::start_of(epoch + 1)));
-        let is_read = |customer @ Customer { track, .. }: &Customer| {
-            customer.is_read()
+        let is_read = |Customer { ruled, track, .. }: &Customer| {
+            !ruled.is_empty()
                 && track.since <= start
                 && self.collectors.have_answered(track.asked.0, self.now)
         };
