@@ -270,7 +270,6 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A drop was refused for packets that were only redirected](drop-refused-under-a-redirect.md)
 - [A redirect lifted matches whose action an operator had chosen](redirect-lifted-chosen-matches.md)
 - [A rate limit gave way to a redirect for all of its packets](rate-limit-gave-way-to-a-redirect.md)
-- [A rule ended in mid-flood, since the export counts frames and nftables does not](frames-ended-a-rule.md)
 - [A small nftables rate limit dropped everything](small-rate-limit-dropped-all.md)
 - [Rules were installed though GoBGP selected no route](no-best-path-was-installed.md)
 - [A full edge took a rule back into its cover before its blackhole](full-edge-took-a-rule-back-before-its-blackhole.md)

@@ -198,7 +198,6 @@ impl Book {
             whole: periods.fold(first.effect.whole, |all, it| all | it.effect.whole),
             rate_limit: first.effect.rate_limit.filter(|_| is_steady && !first.effect.is_mixed),
             edges: edges.count(),
-            has_kernel: roll.has_kernel,
             inner_allowance: self.inner_allowance,
             is_closed: is_steady
                 && is_everywhere

@@ -61,8 +61,6 @@ pub(crate) struct Roll {
     cannot_blackhole: Option<usize>,
     /// Some edge's drops are in the export and in no counter.
     pub(crate) lacks_counters: bool,
-    /// Some edge is a kernel, whose rate limits charge no link headers.
-    pub(crate) has_kernel: bool,
     /// Some edge's counters do not show what its filters do, and some edge's are posted to it.
     is_unmeasured: bool,
     is_posted: bool,
@@ -80,7 +78,6 @@ impl Roll {
         self.versions = Some((oldest.min((first, edge)), newest.max(last)));
         self.lacks_counters |= drops.counting == Counting::OnlyExported;
         self.is_unmeasured |= !drops.is_measured || !drops.has_every_filter;
-        self.has_kernel |= drops.is_measured && drops.counting == Counting::Device;
         self.is_posted |= drops.counting != Counting::Device;
         let counts_all =
             drops.has_every_filter && matches!(drops.counting, Counting::Device | Counting::Routers);

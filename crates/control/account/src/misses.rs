@@ -7,7 +7,6 @@
 use floodwall_model::{Class, ClassLimit, ClassSet, Epoch, MOST_LINK_BYTES, Protocol, Volume};
 use ipnet::IpNet;
 
-use crate::second::unframed;
 use crate::{Account, REPORTED_SECONDS, Second, Terms};
 
 /// Sampling and timing do not bring the drops under this part of what the filter should hit.
@@ -16,6 +15,8 @@ const FAR_LESS: f64 = 0.75;
 const LEAST_MISSED: f64 = 0.5;
 /// A flow cache may spread a pulse over so many seconds, in most of which nothing was there to drop.
 const SPREAD_SECONDS: Epoch = 60;
+/// The bytes of a bare IP header.
+const SHORTEST_PACKET: u64 = 20;
 
 /// The proof that a flood gets past its filter.
 #[derive(Clone, Copy, Debug)]
@@ -67,7 +68,9 @@ impl Gauged {
         let matched =
             |of| second.entry.export.as_ref().map_or(Volume::ZERO, |it| second.matched(&it.own, of));
         let hit = matched(classes);
-        let least = unframed(hit, MOST_LINK_BYTES.into());
+        // The export may count frames, and an edge counts and limits the packets in them.
+        let unframed = hit.bytes.saturating_sub(hit.packets.saturating_mul(MOST_LINK_BYTES.into()));
+        let least = Volume { bytes: unframed.max(hit.packets.saturating_mul(SHORTEST_PACKET)), ..hit };
         let over = least.less(second.passed(least, second.edges));
         let inner =
             self.inner.iter().flat_map(Second::counters).filter(|it| !(it.classes & classes).is_empty());

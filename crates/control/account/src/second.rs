@@ -12,7 +12,7 @@
 //! A second is *open* if matched traffic could be exported somewhere and not counted. The larger of the two is then only a
 //! lower bound, and the upper one is their sum, less the drops that are known to be exported.
 
-use floodwall_model::{Bounds, ByClass, Class, ClassLimit, ClassSet, LINK_BYTES, PADDED, Volume};
+use floodwall_model::{Bounds, ByClass, Class, ClassLimit, ClassSet, Volume};
 use floodwall_wire::reading::Export;
 
 use crate::entry::{Counted, Entry, Place};
@@ -21,15 +21,6 @@ use crate::spans::{self, Together};
 
 /// Drops of so many times the matched export are more than sampling explains.
 const UNEXPLAINED: f64 = 1.1;
-/// The bytes of a bare IP header.
-const SHORTEST_PACKET: u64 = 20;
-
-/// The least that some exported packets are without their `framing`. The export may count frames, and an edge counts and
-/// limits the packets in them.
-pub(crate) fn unframed(seen: Volume, framing: u64) -> Volume {
-    let bytes = seen.bytes.saturating_sub(seen.packets.saturating_mul(framing));
-    Volume { bytes: bytes.max(seen.packets.saturating_mul(SHORTEST_PACKET)), ..seen }
-}
 
 /// What is known of one attack in one second. A bound has no upper end while any record or report is missing.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -43,8 +34,6 @@ pub struct Second {
     /// The bits a second that each edge let through of that.
     pub(crate) rate_limit: Option<u64>,
     pub(crate) edges: usize,
-    /// One of them charges no link headers to a rate limit.
-    pub(crate) has_kernel: bool,
     /// As much of a counter for the whole target may be the usual traffic of the rows inside it.
     pub(crate) inner_allowance: Volume,
     /// The second was not open.
@@ -197,7 +186,7 @@ impl Second {
                 let counted =
                     self.counters_of(class.into()).map(|it| it.rate.larger(it.added)).sum::<Volume>();
                 let is_known = self.is_counted() && !self.lacks_counters;
-                let most = if is_known { sure.larger(counted + self.passed_at_most(seen)) } else { seen };
+                let most = if is_known { sure.larger(counted + self.passed(seen, self.edges)) } else { seen };
                 least = [sure, seen.less(most)];
                 doubt += seen.less(least[0] + least[1]);
             }
@@ -293,26 +282,13 @@ impl Second {
 
     /// How much of the matched traffic that was seen so many edges let through.
     pub(crate) fn passed(&self, seen: Volume, edges: usize) -> Volume {
-        seen.times(self.share_passed(seen, edges))
-    }
-
-    /// The same for all edges, if the export counts frames and they charge only the packets in those.
-    fn passed_at_most(&self, seen: Volume) -> Volume {
-        if !self.has_kernel {
-            return self.passed(seen, self.edges);
-        }
-        let charged = unframed(seen, u64::from(LINK_BYTES + PADDED) - SHORTEST_PACKET);
-        seen.times(self.share_passed(charged, self.edges))
-    }
-
-    fn share_passed(&self, charged: Volume, edges: usize) -> f64 {
         let bits = self.rate_limit.unwrap_or(0) as f64 * edges as f64;
-        (bits / (8.0 * charged.bytes.max(1) as f64)).min(1.0)
+        seen.times((bits / (8.0 * seen.bytes.max(1) as f64)).min(1.0))
     }
 
     /// How much of the matched traffic that was seen must be in the counters.
     pub(crate) fn counted_of(&self, seen: Volume) -> Volume {
-        if self.is_closed { seen.less(self.passed_at_most(seen)) } else { Volume::ZERO }
+        if self.is_closed { seen.less(self.passed(seen, self.edges)) } else { Volume::ZERO }
     }
 
     /// The least that some traffic was, of which the export shows `seen`. `is_its_own` picks the counters that hold no other
