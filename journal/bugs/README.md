@@ -312,6 +312,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Innocent traffic through a flow cache held a rule for that cache's timeout](usual-traffic-through-a-cache.md)
 - [A cover that waited at a full edge ended in mid-flood](waiting-cover-ends-in-mid-flood.md)
 - [An order on a subnet's cover ended its matches in mid-flood](order-ended-a-subnets-cover.md)
+- [A rule ends in mid-flood, since the export counts frames and nftables does not](frames-ended-a-rule.md)
 
 ## Attack records and reports
 

@@ -8,4 +8,11 @@
 
 **A fix that was undone.** The replaced collector took the date from the replicas' copy of its earlier roster. That mended the first case. But a rate that had been changed and changed back then kept its old date. A collector that knew only the rate in between blocked half a limit, and gave complete windows that were four times too high, in 4 of 4 runs of another independent, model-run test. A false block is worse than partial windows with a warning.
 
+**Two more that were undone.** Each mended one of the cases, and each gave a false block in a further independent, model-run test, which the code before it did not.
+
+| attempt | what it broke |
+| --- | --- |
+| A collector kept its rates if the router had announced all of them again since its silence. | It had missed a rate that was added in a cut, or the repeat was old and had waited on the path. Half a limit was blocked in 6 of 6 runs, and complete windows were four times too high in four. |
+| A rate on an empty disk kept its date if other collectors' rates had already differed while it held. | They also differ while one collector has not been told yet. After a change, its reversal and two outages, half a limit was blocked in 3 of 3 runs. |
+
 **Tests.** `a_rate_that_is_changed_back_is_new_to_a_collector_that_missed_it` fails with that fix. These are expected to fail: `known_issue_a_rate_is_no_newer_for_being_heard_on_an_empty_disk`, `exports/unchanged_rate_is_forgotten` and `exports/second_destination_voids_a_rate`.

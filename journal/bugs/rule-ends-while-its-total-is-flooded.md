@@ -10,6 +10,8 @@ This bug is open.
 
 **What was tried.** Every automatic rule of the customer was judged with the total. That held the host's rule, but two tests of the opposite fault failed. A host whose flood had ended stayed blocked for as long as other hosts' floods held the total over. And a silent router that had carried none of a host's flood held its rule.
 
-A narrower form would hold a rule only if its own traffic lifts the rest over the total. It was not built. A total's picks may leave 0.98 times the limit, so a host's usual traffic would then hold its rule for all of an attack on others. The gap comes once and closes by itself, so it is the lesser fault. A fix must tell whether what a rule stops is still its flood, and the total's home must read a customer that has no picks.
+**A fix that was undone.** A narrower form held a rule only if what it surely stopped in a second put the customer's least rest over the total. That kept the flood's rule. But an independent, model-run test of it gave one host usual traffic at 0.8 times the total, sampled at random. Chance put one second a minute over, so 12 of 12 rules outlasted their floods by 150 s and more, and dropped that service. A later flood elsewhere also held a rule, once another rule had ended or the controllers had restarted (7 of 7).
+
+The gap comes once and closes by itself, so it is the lesser fault. A fix must tell whether what a rule stops is still its flood, beyond chance.
 
 **Tests.** `known_issue_a_hosts_own_rule_stays_while_its_drops_would_put_the_total_over` and `matches/rule_ends_while_its_total_is_flooded` are expected to fail.

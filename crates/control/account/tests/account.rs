@@ -399,3 +399,48 @@ fn trusted_packets_that_a_blackhole_drops_and_exports_are_no_flood_even_if_they_
 fn what_a_blackhole_drops_and_does_not_export_counts_whoever_may_have_sent_it() {
     assert_eq!(offered_under_a_blackhole(Counting::Routers, None), packets(600));
 }
+
+/// The verdict on a host whose UDP is exported in frames of 64 bytes, and counted by nftables in the 40 bytes inside them.
+fn behind_nftables(action: Action, limit: Limit, seen: u64, dropped: u64) -> Verdict {
+    let mut account = account_with(1, |it| Effect::coarse(it.classes(), action, Mitigation::Filter));
+    let [frames, unframed] = [64, 40].map(|size| move |packets| Volume { packets, bytes: size * packets });
+    for epoch in 0..=9 {
+        let mut line = line(HOST, scope(Protocol::Udp, Some(HOST)), dropped, 0);
+        line.counters.iter_mut().for_each(|it| [it.added, it.rate, it.risen] = [unframed(dropped); 3]);
+        account.handle_drops(&edge(0), &Drops { is_measured: true, ..drops(epoch, vec![line]) });
+        let own = ByClass::from_iter([(Class::Udp, frames(seen))]);
+        let export = Export {
+            judged: own.clone(),
+            own,
+            more: Some(Volume::ZERO),
+            lacking: Some(0.0),
+            ..Export::default()
+        };
+        let readings = vec![Reading { target: net(HOST), export, ..Reading::default() }];
+        account.handle_readings(0, Readings { epoch, readings, ..Readings::default() });
+    }
+    let on = ClassLimit { classes: ClassSet::ALL, limit };
+    let ceilings = vec![Ceiling { on, each: None, is_crossed: true }];
+    account.judge(net(HOST), 5, &Terms { ceilings, flooded: ClassSet::ALL, peak: frames(800) })
+}
+
+#[test]
+#[should_panic(expected = "the flood is taken for quiet")]
+fn known_issue_as_many_frames_may_pass_a_rate_limit_as_their_packets_fit_in_it() {
+    let limit = Limit { pps: 300, ..Limit::NONE };
+    let is_quiet = |(seen, dropped)| {
+        behind_nftables(Action::RateLimit { bps: 250 * 40 * 8 }, limit, seen, dropped) == Verdict::Quiet
+    };
+    assert_eq!(
+        [(250, 100), (250, 40), (290, 0)].map(is_quiet),
+        [false, true, true],
+        "the flood is taken for quiet"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the flood is taken for quiet")]
+fn known_issue_drops_that_are_over_a_limit_in_frames_are_not_quiet() {
+    let limit = Limit { bps: 250 * 64 * 8, ..Limit::NONE };
+    assert_ne!(behind_nftables(Action::Drop, limit, 0, 350), Verdict::Quiet, "the flood is taken for quiet");
+}
