@@ -45,6 +45,9 @@ class Floods(Record):
                 if flood is not life["met"][-1][1]:
                     life["kept"] = life["own"] if life["latest"] is not flood else life["kept"]
                     life["met"] += [(call["got"], flood)] * is_hit(own, flood["shape"])
+                    sent = call["sent"]
+                    if any(a + 5 < sent < b for a, b in flood["spans"]) and not self.faults_in(sent - 5, sent) and not self.is_paused(sent - 5, sent):
+                        self.expect(is_hit(own, flood["shape"]), "B13 K9: a held rule does not follow its target's next flood", sent, lambda: (own, self.story(flood)))
                 protocols = {shape[0] for shape in shapes_of(flood)}
                 self.expect(all(it["protocol"] in protocols or it in life["kept"] for it in own), "D17: the wrong protocols", call["sent"], lambda: (own, self.story(flood)))
                 if flood["service"] and not is_hit([it for it in own if it in life["kept"]], SERVICE):
