@@ -101,6 +101,7 @@ the sketch. The files follow the data's path.
 - [Judging a filter by its matches](judging-matches.md)
 - [What `installed` means, and moving an edge](installed.md)
 - [Filter, divert, blackhole](escalation.md)
+- [A step up needs a proof](proved-steps.md)
 - [What careful blocks cost the main job](feature-cost.md)
 - [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
 - [Reading the customer file](customer-file.md)

@@ -111,6 +111,18 @@ impl Samples {
     pub fn beat_chance(self, limit: f64, seconds: f64) -> bool {
         self.evidence(limit, seconds) >= THRESHOLD
     }
+
+    /// The highest limit, up to their own rate, against which they beat chance. It errs low by up to a thousandth of that rate.
+    pub fn proved_rate(self, seconds: f64) -> f64 {
+        let rate = self.sum / seconds;
+        if rate < 1.0 || self.beat_chance(rate, seconds) {
+            return rate.max(0.0);
+        }
+        (1..=10).fold(0.0, |proved, halvings| {
+            let limit = proved + rate / f64::from(1 << halvings);
+            if self.beat_chance(limit, seconds) { limit } else { proved }
+        })
+    }
 }
 
 /// About the least traffic beyond an innocent rate, in seconds at the limit, that takes some span from `evidence` to the

@@ -84,6 +84,11 @@ impl Escalation {
         [Threshold::Always, self.divert, self.blackhole][step.strength()]
     }
 
+    /// Those of the steps that have one.
+    pub fn sizes(self) -> impl Iterator<Item = Limit> {
+        self.divert.size().into_iter().chain(self.blackhole.size())
+    }
+
     /// Less a blackhole for every rule, where rules only limit the rate. It would leave that limit no use.
     pub fn for_action(self, action: Action) -> Self {
         let is_void = self.blackhole == Threshold::Always && action != Action::Drop;

@@ -49,6 +49,9 @@ pub struct Export {
     pub own: ByClass,
     /// How much more of that there can have been. `None` if any records are missing.
     pub more: Option<Volume>,
+    /// The part of `own` that slack, chance or doubted records may explain, and that raises no rule a step. It is told only
+    /// by the alarms, and only near a step's size.
+    pub unproved: Option<Volume>,
     /// How many narrower attacks the replica knew of, and left out of `own`.
     pub inner_attacks: u32,
     /// The traffic that the target's limits apply to, in the busiest span that ends in the second, so that a pulse across two

@@ -98,10 +98,20 @@ pub(crate) struct Book {
 impl Book {
     /// Returns false if it has just had the same reading, as it does from two of three replicas.
     pub(crate) fn read(&mut self, epoch: Epoch, export: Export, now: Epoch) -> bool {
-        let Export { own, more, inner_attacks, judged, hit, judged_hit, lacking, lacks_senders, busiest } =
-            &export;
+        let Export {
+            own,
+            more,
+            unproved,
+            inner_attacks,
+            judged,
+            hit,
+            judged_hit,
+            lacking,
+            lacks_senders,
+            busiest,
+        } = &export;
         let lacks = (lacking.map(f32::to_bits), lacks_senders);
-        let fields = (epoch, own, more, inner_attacks, judged, hit, judged_hit, lacks, busiest);
+        let fields = (epoch, own, more, unproved, inner_attacks, judged, hit, judged_hit, lacks, busiest);
         let digest = foldhash::quality::FixedState::default().hash_one(fields);
         if std::mem::replace(&mut self.digests[epoch.rem_euclid(4) as usize], digest) == digest {
             return false;

@@ -139,9 +139,15 @@ impl Entry {
         // A replica that has yet to learn of a narrower attack takes its traffic for this one's.
         if new.inner_attacks > old.inner_attacks {
             (old.own, old.more, old.inner_attacks) = (new.own, new.more, new.inner_attacks);
+            old.unproved = new.unproved;
         } else if new.inner_attacks == old.inner_attacks {
             let most = bounds(old).narrowed(bounds(&new)).most;
+            let proved = |it: &Export| Some(it.own.sum(ClassSet::ALL).less(it.unproved?));
+            let proved = proved(old).into_iter().chain(proved(&new)).reduce(Volume::larger);
             old.own.raise(&new.own);
+            if new.unproved.is_some() {
+                old.unproved = proved.map(|proved| old.own.sum(ClassSet::ALL).less(proved));
+            }
             old.more = most.map(|most| most.less(old.own.sum(ClassSet::ALL)));
         }
         old.judged.raise(&new.judged);

@@ -79,12 +79,31 @@ impl Account {
     /// The least that it was: what the rule hits, or what is beyond a limit that its flood has crossed. The rest of a class may
     /// be usual traffic.
     pub fn flood_at_least(&self, target: IpNet, epoch: Epoch, terms: &Terms, of: Stepping) -> Volume {
+        self.least_in(&self.second(target, epoch), (target, epoch), terms, of)
+    }
+
+    /// The part of that which is beyond doubt: what the samples prove, or what the edges alone have counted.
+    pub fn flood_proved(&self, target: IpNet, epoch: Epoch, terms: &Terms, of: Stepping) -> Volume {
+        let mut second = self.second(target, epoch);
+        let least = self.least_in(&second, (target, epoch), terms, of);
+        let Some(unproved) = second.entry.export.take().and_then(|it| it.unproved) else { return least };
+        second.seen_before = ByClass::default();
+        least.less(unproved).larger(self.least_in(&second, (target, epoch), terms, of))
+    }
+
+    fn least_in(
+        &self,
+        second: &Second,
+        (target, epoch): (IpNet, Epoch),
+        terms: &Terms,
+        of: Stepping,
+    ) -> Volume {
         // A diversion hits the usual traffic too, so an ordered one shows no flood by that.
         let takes_all = of.step != Mitigation::Filter;
         if takes_all && of.proved.is_empty() && self.judge(target, epoch, terms) != Verdict::Flood {
             return Volume::ZERO;
         }
-        let (second, nothing) = (self.second(target, epoch), ByClass::default());
+        let nothing = ByClass::default();
         let (export, is_own) = (second.entry.export.as_deref(), |it: &Counted| it.place != Place::InnerRow);
         let hit = if second.was_blackholed {
             // A blackhole's counters hold the usual traffic too, which may be just under the loosest limit.

@@ -1,8 +1,9 @@
 //! Stepping a rule between filter, diversion and blackhole as its flood grows and shrinks.
 //!
-//! A step up needs traffic that was really seen or dropped, for several seconds in a row. A step down needs an upper
-//! bound, since a stronger step often hides its own flood: what is missing counts as it does for a
-//! [quiet second](crate::quiet). Nothing here is on the way to a rule's first filter.
+//! A step up needs traffic that was really seen or dropped, for several seconds in a row, and a proof in one of them that
+//! neither slack, chance nor doubted records explain it. A step down needs an upper bound, since a stronger step often hides
+//! its own flood: what is missing counts as it does for a [quiet second](crate::quiet).
+//! Nothing here is on the way to a rule's first filter.
 
 use floodwall_account::{Account, DUE_SECONDS, Stepping, Terms};
 use floodwall_model::{Abilities, ClassSet, Epoch, Escalation, Filter, Mitigation, Row, Threshold, Volume};
@@ -10,7 +11,7 @@ use floodwall_model::{Abilities, ClassSet, Epoch, Escalation, Filter, Mitigation
 use crate::verdict::obstacle;
 use crate::{Context, Measure, Order, Rule, order};
 
-/// A flood must be over a size for this many seconds in a row. A backlog or a late report swells only one or two.
+/// A flood must be over a size for this many seconds in a row. A late report swells only one or two.
 const UP_SECONDS: usize = 3;
 /// Those seconds must be among this many latest ones.
 const RECENT_SECONDS: Epoch = 10;
@@ -81,14 +82,19 @@ pub(crate) fn due_step(
     if nearest(steps, step) != step {
         return Some((nearest(steps, step), Volume::ZERO));
     }
-    steps.divert.size().or(steps.blackhole.size())?;
+    steps.sizes().next()?;
     let may_divert = steps.divert != Threshold::Never;
     let stepping = Stepping { may_divert, ..stepping(&rule.filter, &rule.orders) };
     let size = |epoch| account.flood_at_least(target, epoch, terms, stepping);
     // What was hit before that is an earlier rule's.
     let first = (now - RECENT_SECONDS).max(rule.acknowledged_at.epoch());
     let recent: Vec<_> = (first..now).map(size).collect();
-    let lasting = recent.windows(UP_SECONDS).map(|run| run.iter().fold(run[0], |a, b| a.zip(*b, u64::min)));
+    let lasting = recent.windows(UP_SECONDS).zip(first..).filter_map(|(run, from)| {
+        let least = run.iter().fold(run[0], |a, b| a.zip(*b, u64::min));
+        let proved = (from..).take(UP_SECONDS).map(|it| account.flood_proved(target, it, terms, stepping));
+        (steps.step_for(least).strength() > step.strength())
+            .then(|| least.zip(proved.fold(Volume::ZERO, Volume::larger), u64::min))
+    });
     let up = lasting.map(|size| (steps.step_for(size), size)).max_by_key(|(step, _)| step.strength());
     if let Some(up) =
         up.filter(|(up, _)| up.strength() > step.strength() && obstacle(context.plan, target).is_none())

@@ -66,6 +66,21 @@ fn neither_a_spike_nor_innocent_or_missing_traffic_steps_up_but_the_edges_drops_
     assert_eq!(step_after(&mut rig, 5, &Second::quiet().dropped([Some(60 * LIMIT); 2])), Blackhole);
 }
 
+#[test]
+fn what_the_samples_do_not_prove_steps_up_only_if_the_edges_count_it() {
+    let doubted = |times_limit: u64| {
+        let mut second = seen(120);
+        second.unproved = Some(packets(times_limit * LIMIT));
+        second
+    };
+    let mut rig = flooded();
+    assert_eq!(step_after(&mut rig, 20, &doubted(115)), Filter);
+    assert_eq!(step_after(&mut rig, 20, &doubted(30)), Divert);
+    assert_eq!(step_after(&mut rig, 7, &doubted(10)), Blackhole);
+    assert_eq!(step_after(&mut rig, 60, &doubted(115)), Blackhole);
+    assert_eq!(step_after(&mut flooded(), 7, &doubted(115).dropped([Some(60 * LIMIT); 2])), Blackhole);
+}
+
 fn order_step(rig: &mut Rig, step: Mitigation, seconds: u32) {
     let (block, measures) = (
         Block::new(net(VICTIM), ClassSet::NONE, None, "bob"),

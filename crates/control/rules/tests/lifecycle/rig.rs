@@ -71,6 +71,7 @@ pub(crate) fn withdraw(rule: &Rule, suppress_seconds: u32) -> Command {
 /// What replicas and edges say about every ruled target in a second. `None` is silence.
 #[derive(Clone)]
 pub(crate) struct Second {
+    pub(crate) unproved: Option<Volume>,
     pub(crate) replicas: [Option<Told>; 3],
     pub(crate) edges: [Option<u64>; 2],
     /// The first edge cannot tell what it drops.
@@ -118,6 +119,7 @@ impl Second {
         Self {
             replicas: [told.clone(), told.clone(), told],
             edges: [Some(0); 2],
+            unproved: None,
             uncounted: false,
             stuck_at: None,
             room_for: None,
@@ -528,6 +530,7 @@ impl Rig {
                 target: filter.target,
                 export: Export {
                     own: part(&filter, 1),
+                    unproved: second.unproved,
                     more: (missing_part == 0.0).then_some(Volume::ZERO),
                     judged: part(&filter, 1).iter().chain(second.with_unruled.clone()).collect(),
                     hit: second.hit.iter().copied().collect(),

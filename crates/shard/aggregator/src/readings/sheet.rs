@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use floodwall_account::cells::Cells;
 use floodwall_alarm::{Seen, TARGETS, spread};
-use floodwall_model::{ByClass, Class, Epoch, Plan, Volume};
+use floodwall_model::{ByClass, Class, ClassSet, Epoch, Plan, Volume};
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::query::Status;
 use floodwall_wire::reading::{CustomerExport, Export, Reading, Readings};
@@ -145,6 +145,7 @@ impl<'a> Sheet<'a> {
                 .collect(),
             // A flood's own seconds need none.
             judged_hit: seen.hit_in_span.iter().copied().filter(|_| seen.load < 1.0).collect(),
+            unproved: sources.detector.unproved(target, epoch, own.sum(ClassSet::ALL)),
             own,
             more: (has_all_alarms && window.status == Status::Complete).then_some(Volume::ZERO),
             inner_attacks: cells.inner_attacks() as u32,

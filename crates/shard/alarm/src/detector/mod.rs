@@ -33,6 +33,7 @@ mod repeat;
 mod series;
 mod shapes;
 mod shortfall;
+mod size;
 mod spares;
 mod summary;
 mod sure;

@@ -42,14 +42,19 @@ impl Detector {
         };
         let have_begun = self.tree.nodes.get(&target).is_some_and(|node| node.totalled.1 == Slice::MAX);
         let is_heavy = self.tree.nodes.get(&target).is_some_and(|node| node.log.recent().len() >= HEAVY);
-        let is_allowed =
-            is_heavy || self.mutes_until.is_some() || self.spares.allow_totals(have_begun, self.now);
-        let may = has_totals && is_allowed && (target == target.addr().into() || holds_no_other());
-        let track = self.tree.track(target).filter(|track| may && !track.is_quiet);
         let is_storm = self.agenda.unanswered() > STORM
             || self.watchlist.is_plain(target)
             || self.ration.is_on
             || self.is_behind;
+        // A total has lost the slack, the weights and the doubts by which a step's size is proved.
+        let is_sized = || {
+            self.plan.customers.row_around(target).is_some_and(|row| row.escalation.sizes().next().is_some())
+        };
+        let is_allowed = is_heavy
+            || self.mutes_until.is_some()
+            || (self.spares.allow_totals(have_begun, self.now) && (have_begun || is_storm || !is_sized()));
+        let may = has_totals && is_allowed && (target == target.addr().into() || holds_no_other());
+        let track = self.tree.track(target).filter(|track| may && !track.is_quiet);
         let classes = |track: &mut Track| {
             if is_storm || track.excerpt.is_some() { track.covered(Test::Chosen) } else { track.matched }
         };

@@ -25,6 +25,7 @@ mod rig;
 mod routers;
 mod services;
 mod shedding;
+mod sizes;
 mod slack;
 mod spares;
 mod thin;
