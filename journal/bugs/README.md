@@ -77,6 +77,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 [What is a sample](../what-is-a-sample.md) has the design.
 
 - [A collector kept a rate that was replaced early in a cut, or while it was isolated](rate-replaced-in-a-cut.md)
+- [A returning collector misses that a sampling rate has changed back](returning-collector-misses-a-change-back.md)
 - [A rate that is heard on an empty disk passes for a change](empty-disk-made-a-rate-new.md)
 - [An announced rate was never forgotten](announced-rates-never-lapsed.md)
 - [An IPv6 extension header was taken for a protocol](extension-header-as-protocol.md)
@@ -104,6 +105,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 [Dual export](../dual-export.md) and [declared routers](../declared-routers.md) have the design.
 
 - [Resent and filtered copies were misjudged](resent-copies-are-judged-anew.md)
+- [A router's only collector is retired while the router pauses](retired-while-its-router-paused.md)
+- [A collector is drained just as its cut from every node heals](drain-after-a-whole-cut.md)
 - [One shared scan made true copies add up](shared-scan-made-copies-add-up.md)
 - [A drain or a retirement trusted a copy with no IPv6](drain-trusts-a-copy-without-ipv6.md)
 - [A drain trusted a collector that reached no replica](drain-trusted-a-cut-off-collector.md)
@@ -382,6 +385,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 [Safe routes](../safe-routes.md) and [installed](../installed.md) have the design.
 
 - [A wide diversion turned an inner row's drop into a rate limit](a-diversion-opens-an-inner-rows-drop.md)
+- [A diverted rule is installed while its flood passes to an inner row](diverted-rule-lacks-its-inner-filter.md)
 - [Under a wider blackhole, a flood passes another edge with no alert](flood-under-a-blackhole-has-no-alert.md)
 - [An operator's drop spares the customer's own inner row](order-spares-its-own-customers-row.md)
 - [On a stale nftables bundle, a rule ended in mid-flood](a-stale-bundle-ends-a-hidden-rule.md)
@@ -580,6 +584,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 [Restore](../restore.md) and [the converter](../converter.md) have the design.
 
 - [A backup from an abandoned history split the controllers](backup-from-an-abandoned-history.md)
+- [A restore that loses nothing hides a customer's own minutes](key-renewal-hides-history.md)
+- [After some restores, a token still shows a namesake's traffic](namesake-still-shown-after-a-restore.md)
 - [A mended customer file is not taken after an upgrade from 0.4.0](mend-not-taken-after-040.md)
 - [`plan go-live` is refused after files from before a key rotation are forced](go-live-refused-after-older-keys.md)
 - [After going back to 0.3.0, history read as complete zeros](going-back-shows-zeros.md)
