@@ -12,4 +12,4 @@
 
 ## What remains
 
-If a column is inserted or moved in the rows and not in a comment, its cells still return under other headings. Rows may end early, and columns are most often added at the end, so a short comment is usual and shows nothing. A fix needs each comment to remember its headings. `known_issue_a_comment_that_lacks_the_cell_of_an_inserted_column_lends_no_limit_to_it` shows it. A spreadsheet moves a comment's cells with the others.
+If a column is inserted or moved in the rows and not in a comment, its cells still return under other headings. So they do after a deletion if the count fits again, since the row ended early or a column has been added since. Rows may end early, and columns are most often added at the end, so a short comment is usual and shows nothing. A fix needs each comment to remember its headings. `known_issue_a_comment_that_lacks_the_cell_of_an_inserted_column_lends_no_limit_to_it` shows it. A spreadsheet moves a comment's cells with the others.

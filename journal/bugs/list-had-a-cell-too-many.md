@@ -6,6 +6,6 @@
 
 **Cause.** A list's line was never compared with its headings, as a row of the customer file is.
 
-**Fix.** A filled cell beyond the headings is refused, with the customer file's message. A list with an unheaded column of notes needs a heading, as the changelog says. If the line's last cell is empty, it still passes for one with a needless separator at its end.
+**Fix.** A line with more cells than headings is refused. At first only a filled cell was, and another independent, model-run test passed the same fault with an empty last column. A list with an unheaded column needs a heading, as the changelog says.
 
 **Tests.** `a_faulty_list_is_refused_with_its_cause` fails without the fix.

@@ -8,4 +8,8 @@
 
 **Fix.** A replica cannot be retired, so its name is taken only while the file has it. It gets a new key under its old name, and so opens its old data folder. If somebody deletes a running shard from the file by hand and adds it again, the folder's keys for it are replaced.
 
-**Tests.** `a_shard_that_is_added_again_has_the_names_and_so_the_data_folders_of_its_replicas` fails without the fix.
+Another independent, model-run test found the next reload refused as an older copy, since the pull had removed those names. To add a node now takes that back, as a retirement does.
+
+**What remains.** Replicas get their names in the order of `--on`, so another order starts them on empty folders. The manual says so, and nothing checks it.
+
+**Tests.** `ops/shard_added_again_gets_empty_replicas` plays the whole case. `a_shard_that_is_added_again_has_the_names_and_so_the_data_folders_of_its_replicas` fails without the fix.

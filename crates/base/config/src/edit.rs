@@ -69,7 +69,9 @@ impl Config {
         let tables =
             taken.describe(nodes, base_port).map_err(|cause| Error::in_file(&self.source.path, cause))?;
         let config = self.with_text(format!("{}{tables}", self.source.text))?;
-        config.secrets().issue(config.nodes().skip(self.nodes().count()))?;
+        let added = || config.nodes().skip(self.nodes().count());
+        config.secrets().issue(added())?;
+        self.forget_pulled_nodes(&Vec::from_iter(added().map(|node| node.name.clone())))?;
         config.save()
     }
 

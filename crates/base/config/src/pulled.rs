@@ -203,7 +203,7 @@ impl Config {
         u64::from_str_radix(&Pulled::read(&self.dir).last?, 16).ok()
     }
 
-    /// For nodes that are removed on purpose, which takes back any pull that added them.
+    /// For nodes that are added or removed on purpose, which takes back any pull that did the opposite.
     pub(crate) fn forget_pulled_nodes(&self, names: &[String]) -> Result<(), Error> {
         Pulled::read(&self.dir).forget(Kind::Config, &self.dir, |change| names.contains(&change.row))
     }

@@ -178,11 +178,6 @@ fn comment_or_note(first: &str) -> String {
     )
 }
 
-fn under_no_heading(cell: &str, index: usize) -> String {
-    let hint = "a value that holds the separator needs quotes";
-    format!("{cell:?} is in column {}, which has no heading; {hint}", index + 1)
-}
-
 /// A row as it is written.
 struct Line {
     customer: String,
@@ -243,7 +238,10 @@ fn parse_line(record: &StringRecord, header: &Header, mut settings: Settings) ->
             Column::Blackhole(None) => parse_flag(cell).map(|to| blackhole.accepted = Some(to)),
             Column::Blackhole(Some(unit)) => blackhole.read_size(cell, *unit, header.decimal),
             Column::Remark => Ok(()),
-            Column::Blank => return Err(under_no_heading(cell, index)),
+            Column::Blank => {
+                let hint = "a value that holds the separator needs quotes";
+                return Err(format!("{cell:?} is in column {}, which has no heading; {hint}", index + 1));
+            }
         };
         read.map_err(|cause| format!("{}: {cause}", header.headings[index].trim()))?;
     }

@@ -125,7 +125,6 @@ impl Owners {
                 .is_some_and(|rest| rest.starts_with(' ') || prefix.is_empty() || is_struck_out(prefix));
             let starts_with_notes = layout.owner != 0 && layout.prefix != 0;
             let is_blank = record.iter().all(|cell| cell.trim().is_empty());
-            let mut beyond = record.iter().map(str::trim).enumerate().skip(layout.headings.len());
             if text.contains(['\r', '\n']) && layout.hides_a_row(text, prefix) {
                 return Err(failure("a quote is left open, and takes in the lines below".into()));
             } else if is_comment && starts_with_notes && parse_network(prefix).is_ok() {
@@ -133,8 +132,11 @@ impl Owners {
             } else if is_title || is_comment || is_blank || prefix == ANY_PREFIX || record == layout.headings
             {
                 continue;
-            } else if let Some((at, cell)) = beyond.find(|(_, cell)| !cell.is_empty()) {
-                return Err(failure(super::under_no_heading(cell, at)));
+            } else if record.len() > layout.headings.len() {
+                let (cells, columns) = (record.len(), layout.headings.len());
+                return Err(failure(format!(
+                    "{cells} cells are under {columns} headings; a value that holds the separator needs quotes"
+                )));
             } else if is_formula_error(customer) {
                 return Err(failure(format!(
                     "{customer:?} may be a formula's error; write ' before it if it is a name"

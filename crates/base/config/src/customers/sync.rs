@@ -41,7 +41,6 @@ pub struct Synced {
 pub fn sync_rows(source: &SourceFile, mut owners: Owners, keeps_others: bool) -> Result<Synced, Error> {
     let source = &retire_comments(source)?;
     let file = Rows::read(source)?;
-    file.check_comments(source, &owners)?;
     let known = file.customers();
     let mut spellings = Spellings::of(known.iter().copied());
     // These customers' settings would not return under another spelling.
@@ -71,6 +70,7 @@ pub fn sync_rows(source: &SourceFile, mut owners: Owners, keeps_others: bool) ->
             owners.by_prefix.insert(*prefix, row.customer.clone());
         }
     }
+    file.check_comments(source, &owners)?;
     let mut changes = Changes::default();
     file.live.iter().for_each(|(prefix, row)| changes.review(*prefix, row, &file, &owners));
     changes.add_rows(&file, &owners, &donors);

@@ -153,8 +153,9 @@ fn a_faulty_list_is_refused_with_its_cause() {
         ("customer,prefix,note\na,10.0.0.0/8,\"x\nb,11.0.0.0/8,\n", "line 2: a quote is left open"),
         ("{ \"a\": [\n{ \"prefix\": \"10.0.0.0\\/8\" },\n", "not the whole output"),
         ("Customer #,Customer,Prefix\n7,a,10.0.0.0/8\n", "line 1: \"Customer #\" and \"Customer\""),
-        ("prefix,customer\n10.0.0.0/8,Bolt, Inc.\n", "line 2: \"Inc.\" is in column 3, which has no heading"),
-        ("Prefix,Notes,Tenant\n10.0.0.0/8,rack 4, row 2,a\n", "line 2: \"a\" is in column 4"),
+        ("prefix,customer\n10.0.0.0/8,Bolt, Inc.\n", "line 2: 3 cells are under 2 headings"),
+        ("prefix,customer,\n10.0.0.0/8,Bolt, Inc.,\n", "line 2: 4 cells are under 3 headings"),
+        ("Prefix,Notes,Tenant,Comments\n10.0.0.0/8,rack 4, row 2,a,\n", "line 2: 5 cells are under 4"),
         ("Prefix,Tenant,Customer\n10.0.0.0/8,a,1007\n", "line 1: \"Tenant\" and \"Customer\""),
         ("tenant,prefix,Prefix\na,10.0.0.0/8,::1\n", "line 1: \"prefix\" and \"Prefix\""),
         ("Tenant #,Tenant,prefix\n7,#N/A,10.0.0.0/8\n", "line 2: \"#N/A\" may be a formula's error"),
@@ -451,4 +452,12 @@ fn known_issue_a_comment_that_lacks_the_cell_of_an_inserted_column_lends_no_limi
     let list = Owners::parse(&source("customer,prefix\nacme,10.0.0.0/16\nbolt,10.1.0.0/16\n")).unwrap();
     let synced = sync_rows(&file, list, false);
     assert!(synced.is_err() || synced.unwrap().text.contains("bolt,10.1.0.0/16,,100k"), "the limit moved");
+}
+
+#[test]
+fn such_a_comment_does_not_return_inside_a_row_that_the_list_leaves_alone() {
+    let file = "customer,prefix,host_bps\nbolt,10.1.0.0/16,2G\n# unlisted: bolt,10.1.7.0/24,100k,2G\n";
+    let list = Owners::parse(&source("customer,prefix\nacme,10.0.0.0/16\n")).unwrap();
+    let error = sync_rows(&source(file), list, true).unwrap_err().to_string();
+    assert!(error.contains("this comment has 4 cells"), "{error}");
 }
