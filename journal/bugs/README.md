@@ -859,3 +859,4 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Pages and the audit log said false things of rules and tokens](false-words-on-rules-and-tokens.md)
 - [A withdrawal that commits late cuts its record short](late-withdrawal-cuts-the-record.md)
 - [An alarm's time overflowed a subtraction](alarm-time-overflowed.md)
+- [The test run filled its disk](ci-filled-the-disk.md)
