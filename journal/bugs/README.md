@@ -463,6 +463,9 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A withdrawn rule went on dropping, and was listed nowhere](withdrawn-rule-still-drops.md)
 - [A redirect that GoBGP did not advertise took another route's place](withheld-redirect-takes-a-place.md)
 - [A working edge was cleared for one that carried nothing](working-edge-cleared.md)
+- [A burst lends its proof to a later doubt](burst-lends-its-proof.md)
+- [A flood in long flows never steps up](long-flows-never-step-up.md)
+- [Doubt about usual traffic holds back a step](doubted-service-holds-back-a-step.md)
 
 ## Hooks
 

@@ -8,7 +8,7 @@
 
 **Fix:** One of those three seconds must also [prove the size](../proved-steps.md), as it would have to prove a limit. The edges' counters need no proof.
 
-**Cost:** A flood just over a size steps up later. At 1.05 times a size worth 1,000 the proof takes two seconds, which is within the three. At 1.2 times a size worth 20 it takes up to 11 s, and at 1.1 times with 1.3 s of slack up to 18 s. A flood that 30 seconds cannot prove stays filtered. In a row with a size, a ruled flood travels as sums until it is heavy or the replica is pressed. The processor time of that was not measured. A reading has one more field.
+**Cost:** A flood just over a size steps up later. At 1.05 times a size worth 1,000 the proof takes two seconds, which is within the three. At 1.2 times a size worth 20 it takes up to 11 s, and at 1.1 times with 1.3 s of slack up to 18 s. A flood that 30 seconds cannot prove stays filtered. In a row with a size, a ruled flood travels as sums until it is heavy or the replica is pressed. With 2,700 such floods, the replicas and the collector took about 45% more processor time (one run). A reading has one more field.
 
 **Tests:** `sizes::` in `crates/shard/alarm/tests/detection`, and `what_the_samples_do_not_prove_steps_up_only_if_the_edges_count_it`. In `regressions/edges/` they are `agents_backlog_blackholes_a_host`, `clock_step_blackholes_a_host`, `impossible_records_blackhole_a_host` and `chance_blackholes_a_host`.
 

@@ -9,3 +9,7 @@
 **Fix.** A line with more cells than headings is refused. At first only a filled cell was, and another independent, model-run test passed the same fault with an empty last column. A list with an unheaded column needs a heading, as the changelog says.
 
 **Tests.** `a_faulty_list_is_refused_with_its_cause` fails without the fix.
+
+## What remains
+
+If lines leave out an empty last cell, one with an unquoted comma has just as many cells as headings, and looks like a line with that cell filled. A third independent, model-run test found that. `known_issue_a_short_line_with_an_unquoted_comma_is_refused` shows it.

@@ -20,15 +20,15 @@ with Cluster("customer,prefix,host_pps,subnet_pps,prefix_pps,blackhole_pps\na,10
     time.sleep(8)
     floods = [[record(f"10.{row}.{n}.1"), rate, random.random() / rate] for row, rate in GROUPS for n in range(100)]
     gap = (lambda rate: 1 / rate) if "--control" in sys.argv else random.expovariate
-    played = []
+    played, burst = [], int(time.time()) + 12.25
 
     def samples(tick):
         played.append(tick)
-        due = []
+        due, is_burst = [], "--burst" in sys.argv and burst < time.time() < burst + 0.5
         for flood in floods:
             while flood[2] < len(played) / 100:
                 due.append(flood[0])
-                flood[2] += gap(flood[1])
+                flood[2] += gap(750 if is_burst and flood[1] == 135 else flood[1])
         return due
 
     traffic.play("floods", samples)

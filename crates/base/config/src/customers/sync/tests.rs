@@ -461,3 +461,10 @@ fn such_a_comment_does_not_return_inside_a_row_that_the_list_leaves_alone() {
     let error = sync_rows(&source(file), list, true).unwrap_err().to_string();
     assert!(error.contains("this comment has 4 cells"), "{error}");
 }
+
+#[test]
+#[should_panic(expected = "the note is taken for the tenant")]
+fn known_issue_a_short_line_with_an_unquoted_comma_is_refused() {
+    let list = "Prefix,Notes,Tenant,Comments\n10.1.0.0/16,,bolt\n10.0.0.0/16,rack 4, row 2,acme\n";
+    assert!(Owners::parse(&source(list)).is_err(), "the note is taken for the tenant");
+}
