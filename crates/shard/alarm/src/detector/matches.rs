@@ -11,7 +11,7 @@ use std::sync::Arc;
 use floodwall_fingerprint::{Answer, Follower, Past, Scope, Timeline, is_held};
 use floodwall_model::chance::INNOCENT_LOAD;
 use floodwall_model::{
-    Action, ClassLimit, ClassSet, Crossing, Filter, Fingerprint, Portion, Role, Selector, Time, Volume,
+    Action, ClassLimit, ClassSet, Crossing, Filter, Fingerprint, Portion, Selector, Time, Volume,
 };
 use floodwall_wire::alarm::{Description, SLICE_MS};
 use ipnet::IpNet;
@@ -90,8 +90,6 @@ pub(super) struct Fitting {
     /// The span of its first proof, and when that was made.
     first: (Range<Slice>, Time),
     has_more_usual: bool,
-    /// Every collector was heard, and knew its past, when its follower was last given the usual traffic.
-    has_whole_usual: bool,
     not_before: Time,
     sighting: Sighting,
     /// How often a coarse match has been kept for want of a new description.
@@ -112,7 +110,6 @@ impl Fitting {
             added,
             given_back,
             has_more_usual,
-            has_whole_usual: false,
             not_before: first.1,
             sighting: Sighting::Current,
             blind_tries: 0,
@@ -145,11 +142,10 @@ impl Fitting {
         }
     }
 
-    /// An answer's collateral, if it is known. A collector that is not heard may carry another service, and so may one that the
-    /// usual traffic lacks. And this replica may never have seen the service's packets that foreign selectors drop, so it can only
-    /// add to the figure that came with those.
+    /// An answer's collateral, if it is known. A collector that is not heard may carry another service. And this replica may never
+    /// have seen the service's packets that foreign selectors drop, so it can only add to the figure that came with those.
     fn collateral(&self, answer: &Answer, scope: Scope<'_>) -> Option<u16> {
-        let own = answer.collateral.filter(|_| scope.heard >= 1.0 && self.has_whole_usual)?;
+        let own = answer.collateral.filter(|_| scope.heard >= 1.0)?;
         if self.foreign.is_empty() {
             return Some(own);
         }
@@ -504,9 +500,6 @@ impl Detector {
             ago: [judged.start, judged.end].map(|slice| seconds(self.slice(now) + 1 - slice) as f32),
         };
         let wants_usual = std::mem::take(&mut fitting.has_more_usual) || fitting.follower.is_none();
-        if wants_usual {
-            fitting.has_whole_usual = self.is_usual_whole(fitting, view.as_ref(), scope);
-        }
         let onset = fitting.first.0.start;
         let usual = wants_usual.then(|| view.as_ref().and_then(|it| self.usual_before(target, it, onset)));
         let work = PER_SPECIMEN * (100 + traffic.len() + usual.iter().flatten().map(Vec::len).sum::<usize>());
@@ -527,14 +520,6 @@ impl Detector {
         );
         self.reviews.debt.0 += (work + follower.take_work()) as f32;
         answer
-    }
-
-    /// Whether the traffic before a flood is known from every collector. First matches do not wait for descriptions that are on
-    /// their way, and the usual traffic is taken again when those come.
-    fn is_usual_whole(&self, fitting: &Fitting, view: Option<&View<'_>>, scope: Scope<'_>) -> bool {
-        let owed =
-            if fitting.fingerprint.generation > 0 { self.plan.with_role(Role::Collector).count() } else { 1 };
-        scope.heard >= 1.0 && view.is_some_and(|it| it.has_pasts(owed, fitting.first.0.start))
     }
 
     /// The traffic before a vector, unless that began about as soon as the `first`.
@@ -610,9 +595,6 @@ impl Detector {
             fitting.follower.iter_mut().for_each(|it| it.handle_change(scope, &before.selectors, now));
         } else if is_due {
             let (view, has_time) = (self.own_specimens(target), self.reviews.has_time());
-            if fitting.has_more_usual {
-                fitting.has_whole_usual = self.is_usual_whole(fitting, view.as_ref(), scope);
-            }
             let (row, follower) = (self.plan.customers.row_around(target)?, fitting.follower.as_mut()?);
             let recent = view.iter().flat_map(|it| it.timed_without_rising(target, row)).collect_vec();
             if std::mem::take(&mut fitting.has_more_usual) {

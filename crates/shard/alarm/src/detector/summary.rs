@@ -327,19 +327,6 @@ impl View<'_> {
         if start < end - SECOND { start..end + SECOND } else { end..end }
     }
 
-    /// Where the usual traffic before a flood ends, if any collector has described its past.
-    fn end_of_past(&self, onset: Slice) -> Option<Slice> {
-        let earliest = *self.known_from.iter().flatten().min()?;
-        Some(onset - MARGIN.min((onset - earliest.max(self.present - KEPT)) / 3))
-    }
-
-    /// Whether at least so many collectors have described their past, and each goes back far enough to show its usual traffic.
-    pub(super) fn has_pasts(&self, collectors: usize, onset: Slice) -> bool {
-        let mut starts = self.known_from.iter().flatten();
-        starts.clone().count() >= collectors
-            && self.end_of_past(onset).is_some_and(|end| starts.all(|from| end - from >= SHORTEST_PAST))
-    }
-
     /// The traffic before a flood, in amounts a second, if enough of it is known. It goes by arrival, so that flow caches and
     /// late routers count in full. A collector whose past is not known is taken to have carried as much of it as of the flood.
     pub(super) fn before(&self, onset: Slice, collectors: &Collectors) -> Option<Vec<Portion>> {
@@ -350,7 +337,8 @@ impl View<'_> {
         };
         let since = self.specimens.iter().filter(is_since);
         let (onset, oldest) = (since.map(|it| it.arrived).min().unwrap_or(onset), self.present - KEPT);
-        let end = self.end_of_past(onset)?;
+        let earliest = self.known_from.iter().flatten().min()?.max(&oldest);
+        let end = onset - MARGIN.min((onset - earliest) / 3);
         let mut firsts = vec![(end, 0.0); self.known_from.len()];
         for it in self.specimens.iter().filter(|it| it.arrived < end) {
             if let Some((first, count)) = firsts.get_mut(usize::from(it.collector)) {
