@@ -100,7 +100,7 @@ The time to block has not changed. By the medians, the fixes now cost 11% more p
 
 ## The release
 
-0.6.0 took five turns with 5b235516, which is the code of 0.7.0, both with link-time optimisation. [The manual](../docs/performance.md#this-version-against-060) has the runs of half the carrier. By the medians, the fixes cost 6% more processor time, which is inside the range of 0.6.0, and 7% more memory, which is not. The time to block at p50 and p99 and the collateral have not changed. The one block of 1.7 s came in the only run in which the machine waited long for its host, for 10 s.
+0.6.0 took five turns with 5b235516, which is the code of 0.7.0 with [one more fix](bugs/collateral-said-zero.md#what-remains), both with link-time optimisation. [The manual](../docs/performance.md#this-version-against-060) has the runs of half the carrier. By the medians, the fixes cost 6% more processor time, which is inside the range of 0.6.0, and 7% more memory, which is not. The time to block at p50 and p99 and the collateral have not changed. The one block of 1.7 s came in the only run in which the machine waited long for its host, for 10 s.
 
 The same turns with the earlier 7e80d864 gave 9% and 6%, and the longest block was longer in four of five pairs, by 2 to 520 ms. The machine then waited 1 to 12 s in each. Only those turns also ran `--preset carrier --scale 0.2 --seconds 60 --hold-aggregators 0.5`. No flood was missed, and no block was false.
 

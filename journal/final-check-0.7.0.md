@@ -1,6 +1,6 @@
 # The final check of 0.7.0
 
-Independent, model-run tests checked the release build of 7e80d864. Later commits change only documents and tests. **The check did not pass.** The longest runs missed no flood, broke no count's bound, and lost no acknowledged write or saved minute. But they showed new wrong figures and late answers, which are in the README's [known issues](../README.md#known-issues).
+Independent, model-run tests checked the release build of 7e80d864. More bugs were fixed afterwards, and only [a part of the check](#the-second-check) was repeated. **Neither check passed.** The rest of this page, up to that section, is about the first. The longest runs missed no flood, broke no count's bound, and lost no acknowledged write or saved minute. But they showed new wrong figures and late answers, which are in the README's [known issues](../README.md#known-issues).
 
 All runs shared one machine with 32 cores, and at first also with the whole test suite, the simulator and the fuzzers. That was a mistake of planning: the load average was from about 40 to 850. So a missed deadline here may be the machine's, and the check should be repeated on a quiet one. No check, seed or limit was changed, and every run is given.
 
@@ -81,3 +81,27 @@ A full run of CI on a slightly earlier commit failed nine scripts, when these ch
 `known_issues.rs` expects all but 4010870175 to fail. Of 10,000 planned seeds of dual export, 1,800 ran from 800,000, calm and with restarts. None gave a false block, a missed flood or a wrong complete window.
 
 [Fuzzing](fuzzing.md#070) found one more overflow, and [the costs](cost-of-the-fixes.md#the-release) were measured on an idle machine.
+
+## The second check
+
+The two long runs were repeated with the same seeds on the release build of 5b235516, on eight cores of their own. The test suite ran on the other 24. The release differs from that build by one message, and by [a fix that was undone](bugs/collateral-said-zero.md#what-remains). The checkers were unchanged, except that `check.py` can now judge so long a run. The fixes' authors started these runs.
+
+| run | result |
+| --- | --- |
+| the checker's `soak`, seed 60601, 1,800 s | **Failed.** Under 285 faults, 2,592 floods were blocked in 0.76 s at the median, 1.50 s at p99 and 2.28 s at most. Its routers were up to 101 ms late. |
+| `regressions/soak/load.py --faults rough`, seed 70701, 1,800 s | **Failed,** with 109 breaches in 79,517 requests under 258 faults. The slowest block took 1.75 s, and none of 5,148 acknowledged writes was lost. |
+
+None of these breaches was traced.
+
+| run | breaches | what was seen |
+| --- | --- | --- |
+| `soak` | 1 | A flood's matches left 1.91 times its limit, 0.71 s after it began. |
+| `soak` | 1 | An edge's count of drops was 5 for a true 10, and was not marked. |
+| `soak` | 4 | A restarted controller took 10 to 14 s to serve. |
+| `load.py` | 24 | An edge lacked a filter in mid-flood. Those that were read came just after two controllers, and then that edge, had been cut off. A run before the later fixes had six of this kind. |
+| `load.py` | 20 | A record had more drops than the edges had reported. |
+| `load.py` | 1 | The lower end of an outbound alert's volume was above the truth. |
+| `load.py` | 61 | An order was listed after its end, by 2 and 4 s in those that were read. |
+| `load.py` | 3 | A window was refused after two replicas had restarted. |
+
+The other scenarios, the scripts of 0.6.0's known bugs, new simulator seeds and the fuzzers were not repeated. The test suite's upgrades from all four releases passed, and [the costs](cost-of-the-fixes.md#the-release) were measured again.

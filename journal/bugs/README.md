@@ -379,6 +379,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [The record of a rule that was withdrawn in mid-flood was short](withdrawn-rules-record-was-short.md)
 - [An ended attack record lost its sources](ended-record-lost-its-sources.md)
 - [The alert of a host with its own row recorded one second of its flood](host-rows-alert-recorded-one-second.md)
+- [A record has more drops than its edges reported](record-has-more-drops-than-its-edges.md)
 
 ## Edges and their budgets
 
@@ -466,6 +467,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A burst lends its proof to a later doubt](burst-lends-its-proof.md)
 - [A flood in long flows never steps up](long-flows-never-step-up.md)
 - [Doubt about usual traffic holds back a step](doubted-service-holds-back-a-step.md)
+- [A clock step, a backlog, impossible records or chance blackholed a filtered host](doubt-raised-a-step.md)
 
 ## Hooks
 
@@ -649,6 +651,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A controller that died just after rejoining could not vote](short-life-loses-the-vote.md)
 - [A change in doubt was committed after a later one](change-in-doubt-followed-a-later-one.md)
 - [A command was made twice, and undid a colleague's](command-made-twice.md)
+- [Filters lapse after the controllers and then an edge are cut off](filters-lapse-after-two-cuts.md)
 
 ## Plans and the customer file
 

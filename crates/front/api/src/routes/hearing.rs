@@ -113,7 +113,7 @@ fn doubt<'a>(
     }
     let cut_off = cut_off(reports.into_iter());
     leaving.find(|name| cut_off.contains(*name)).map(|name| {
-        format!("the replicas do not hear {name}, and so cannot compare what it gets (reconnect it, or stop it first)")
+        format!("the replicas do not hear {name}, and so cannot compare what it gets (reconnect it first)")
     })
 }
 
