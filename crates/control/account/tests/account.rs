@@ -148,6 +148,24 @@ proptest! {
     }
 }
 
+/// A filter that was dismissed had the id that its target's next rule gets.
+#[test]
+fn a_rule_has_none_of_the_drops_of_a_dismissed_filter_whenever_those_are_reported() {
+    for is_resent in [false, true] {
+        let (mut account, effect) = (account(1), Effect::default());
+        let dismissed = drops(3, vec![line(SERVER, Scope::WHOLE, 100, 300)]);
+        let mut own = line(SERVER, Scope::WHOLE, 50, 50);
+        own.total.since = 15;
+        if !is_resent {
+            account.handle_drops(&edge(0), &dismissed);
+        }
+        account.handle_drops(&edge(0), &drops(15, vec![own]));
+        account.handle_rule(net(SERVER), Answer { version: 2, began: 15, anywhere_from: None, effect }, None);
+        account.handle_drops(&edge(0), &dismissed);
+        assert_eq!(account.dropped(net(SERVER), SERVER), packets(50), "{is_resent}");
+    }
+}
+
 #[test]
 fn a_counter_for_a_whole_target_is_no_vectors_figure() {
     for (classes, vectors) in

@@ -635,3 +635,14 @@ fn a_flood_that_is_exported_late_is_its_alerts_and_not_that_of_a_rule_which_let_
     let volumes = Vec::from_iter(totals(&controller).into_iter().map(|(.., volume)| volume));
     assert_eq!(volumes, [40_000, 0]);
 }
+
+#[test]
+fn an_outbound_alerts_volume_adds_up_only_proofs_whose_spans_do_not_overlap() {
+    for (later_ms, volume) in [(400, 1001), (1000, 2002)] {
+        let (mut controller, first) =
+            (Controller::new(), floodwall_model::Time::start_of(START).plus_ms(800));
+        controller.sight(first);
+        controller.sight(first.plus_ms(later_ms));
+        assert_eq!(totals(&controller)[0].2, volume, "{later_ms} ms later");
+    }
+}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use floodwall_account::{Account, Answer, Effect, Reader};
 use floodwall_fakes::member;
 use floodwall_model::*;
-use floodwall_rules::{Command, Decision, Decisions, Floods, Ledger, Unblocked};
+use floodwall_rules::{Command, Decision, Decisions, Floods, Ledger, Sighting, Unblocked};
 use floodwall_wire::drops::{Counter, Dropped, Drops, Scope, Total, rule_mark};
 use floodwall_wire::edge::Counting;
 use floodwall_wire::reading::{Export, Reading, Readings};
@@ -130,9 +130,8 @@ impl Controller {
         self.ledger.follow_plans(&self.plans, true, Time::start_of(from - 6));
     }
 
-    fn decide(&mut self, epoch: Epoch, decision: impl FnOnce(Crossing) -> Decision) {
-        let at = Time::start_of(epoch).plus_ms(400);
-        let evidence = Crossing {
+    fn proof(&self, at: Time) -> Crossing {
+        Crossing {
             target: target(),
             level: Level::Host,
             limit: ClassLimit { classes: ClassSet::ALL, limit: LIMIT },
@@ -145,8 +144,25 @@ impl Controller {
             arrived_at: at,
             detected_at: at,
             fingerprint: None,
-        };
-        let list = vec![decision(evidence)];
+        }
+    }
+
+    /// The target is proved to have sent 1,001 packets in the second before `at`.
+    pub(super) fn sight(&mut self, at: Time) {
+        let mut plan = Plan::clone(self.plans.newest());
+        let mut row = plan.customers.rows()[0].clone();
+        row.limits.extras.get_or_insert_default().outbound = Some(LIMIT);
+        plan.customers = vec![row].into();
+        self.plans = Plans::new(plan.into());
+        let proof = Crossing { level: Level::Outbound, ..self.proof(at) };
+        let sighting = Sighting { proof, top_sources: Vec::new(), repeated: Volume::ZERO };
+        self.apply(&Command::Sight(vec![sighting]), at);
+        self.save(at.epoch());
+    }
+
+    fn decide(&mut self, epoch: Epoch, decision: impl FnOnce(Crossing) -> Decision) {
+        let at = Time::start_of(epoch).plus_ms(400);
+        let list = vec![decision(self.proof(at))];
         self.apply(&Command::Decide(Decisions { judged: self.ledger.version(), list, settles: false }), at);
     }
 
