@@ -246,6 +246,14 @@ impl Streams {
         self.collectors[usize::from(id)].streams.get(&incarnation).map(|stream| &stream.merged)
     }
 
+    /// What each of a collector's streams has brought.
+    pub(crate) fn all_merged(&self, id: CollectorId) -> impl Iterator<Item = (StreamId, &RangeSet<u64>)> {
+        self.collectors[usize::from(id)]
+            .streams
+            .iter()
+            .map(move |(life, stream)| ((id, *life), &stream.merged))
+    }
+
     fn live(&self, id: CollectorId, now: Instant) -> impl Iterator<Item = &DeltaStream> {
         self.collectors[usize::from(id)].streams.values().filter(move |stream| stream.is_live(now))
     }

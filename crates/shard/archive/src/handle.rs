@@ -47,6 +47,8 @@ pub struct Late {
     pub collector: NodeName,
     /// When the newest of them was read.
     pub read_at: Time,
+    /// The deltas that brought them.
+    pub deltas: crate::Deltas,
     /// They are so late that no sibling can have counted them just now.
     pub is_past_keeping: bool,
 }

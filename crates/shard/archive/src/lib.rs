@@ -24,7 +24,7 @@ mod versions;
 mod view;
 
 pub use handle::{Archive, Inquiry, Late, Outlook, Respond, Surroundings};
-pub use minute::Draft;
+pub use minute::{Deltas, Draft};
 pub use repair::expiry;
 pub use retention::follow as follow_retention;
 pub use sums::WindowCounts;

@@ -1,14 +1,17 @@
 //! One shard's minute: made from its windows, and stored as the bytes that the replicas agree on.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use floodwall_model::{Count, Epoch, Missing, Plan, RowsPrint, ShardId, Time};
 use floodwall_sketch::{Findings, Summary};
+use floodwall_wire::delta::Incarnation;
 use floodwall_wire::minutes::{Candidate, Merit};
 use floodwall_wire::query::{Backing, Part, Peak, Peaks, Piece, Standing, Status, SubjectPeaks};
 use floodwall_wire::routing::Routing;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -18,6 +21,9 @@ use crate::sums::{Sum, Sums, WindowCounts};
 
 /// This level halves a minute. Higher ones gain a tenth more, for over twice the time.
 const COMPRESSION: i32 = 3;
+
+/// The sequence numbers of some deltas, by their stream.
+pub type Deltas = BTreeMap<Incarnation, RangeSet<u64>>;
 
 /// The windows of a minute, as one replica has them.
 #[derive(Clone, Debug)]
@@ -34,6 +40,8 @@ pub struct Draft {
     pub seconds: Vec<(Standing, WindowCounts)>,
     /// Set if a window that should be among `seconds` is not.
     pub absent: Option<Missing>,
+    /// What has been merged from the collectors that it lacks something of.
+    pub merged: Deltas,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,9 +62,12 @@ pub(crate) struct Minute {
     /// Stored after that. A minute never changes, so an older one has none.
     #[serde(skip)]
     pub(crate) notes: Option<Notes>,
-    /// Stored last. A minute never changes, so an older one ends before it.
+    /// Stored after those. An older one ends before it.
     #[serde(skip)]
     pub(crate) by_subject: SubjectPeaks,
+    /// See [`Draft::merged`]. It is stored last, and an older one ends before it.
+    #[serde(skip)]
+    pub(crate) merged: Deltas,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -130,13 +141,14 @@ impl Minute {
             routing,
             notes: None,
             by_subject: SubjectPeaks::default(),
+            merged: draft.merged.clone(),
         }
     }
 
     pub(crate) fn into_candidate(self) -> Candidate {
         Candidate {
             merit: self.merit,
-            value: seal_extended(&self, &(&self.routing, &self.notes, &self.by_subject)),
+            value: seal_extended(&self, &(&self.routing, &self.notes, &self.by_subject, &self.merged)),
             routing: self.routing,
         }
     }
@@ -148,10 +160,14 @@ impl Minute {
             let (minute, addition) = unseal_extended(value).or_else(without_notes)?;
             Ok::<_, Error>((minute, (addition, SubjectPeaks::unknown())))
         };
-        let (minute, ((routing, notes), by_subject)): (Self, _) =
-            unseal_extended(value).or_else(without_subjects)?;
+        let without_deltas = |_| {
+            let (minute, addition) = unseal_extended(value).or_else(without_subjects)?;
+            Ok::<_, Error>((minute, (addition, Deltas::new())))
+        };
+        let (minute, (((routing, notes), by_subject), merged)): (Self, _) =
+            unseal_extended(value).or_else(without_deltas)?;
         if minute.start == start {
-            Ok(Self { routing, notes, by_subject, ..minute })
+            Ok(Self { routing, notes, by_subject, merged, ..minute })
         } else {
             Err(Error::Damaged)
         }

@@ -58,6 +58,7 @@ fn minute(start: Epoch) -> Minute {
             open: false,
             seconds: vec![(second, counts)],
             absent: None,
+            merged: Default::default(),
         },
         &Sums::default(),
     )

@@ -207,7 +207,11 @@ mod tests {
         let (exporter, mut sketches) = ([192, 0, 2, 1].into(), vec![Sketch::default()]);
         sketches[0].epochs = 2..4;
         let parcel = Parcel { source: 1, exporter, since: Time(0), sent, prints: Vec::new(), sketches };
-        arbiter.handle_parcel(&"1".into(), Delivery { stream: (1, 0), read_at: sent.to, parcel }, at(3000).0);
+        arbiter.handle_parcel(
+            &"1".into(),
+            Delivery { stream: (1, 0), sequence: 0, read_at: sent.to, parcel },
+            at(3000).0,
+        );
         arbiter.handle_time(at(4000).0);
         assert_eq!(arbiter.take_needed_spares(), [(1, 2..4, true)]);
     }

@@ -147,7 +147,7 @@ fn play_to(mut arbiter: Arbiter, paths: &[Path]) -> Outcome {
             if !folded {
                 arbiter.handle_parcel(
                     &name,
-                    Delivery { stream: (id, 0), read_at: Time(now), parcel },
+                    Delivery { stream: (id, 0), sequence: 0, read_at: Time(now), parcel },
                     instant,
                 );
             } else if arbiter.handle_folded(id, &name, &[Folded { source: 7, sent: parcel.sent }], instant) {

@@ -46,8 +46,17 @@ impl Replica {
     pub(crate) fn draft(&mut self, start: Epoch, now: Now) -> Draft {
         let (open, shards) = (!self.has_settled(start, now), self.plans.at(start + 59).shards);
         let plans = (start..start + 60).map(|epoch| self.judged_by(epoch).clone()).collect();
-        let mut draft =
-            Draft { start, made_at: now.time, shards, plans, open, seconds: Vec::new(), absent: None };
+        let merged = self.windows.merged_of_the_missing(start..start + 60, &self.streams);
+        let mut draft = Draft {
+            start,
+            made_at: now.time,
+            shards,
+            plans,
+            open,
+            seconds: Vec::new(),
+            absent: None,
+            merged,
+        };
         for epoch in start..start + 60 {
             match self.windows.ledgers.get(&epoch).map(|window| self.describe(epoch, window, window.status)) {
                 Some(standing) => draft.seconds.push((standing, self.second_of(epoch, now))),

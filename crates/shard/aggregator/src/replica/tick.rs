@@ -122,10 +122,16 @@ impl Replica {
         self.streams.forget_before(self.windows.horizon(), now.instant);
         self.tidy_readings(now);
         self.drafted = self.drafted.split_off(&self.windows.horizon());
-        for ((minute, collector), read_at) in std::mem::take(&mut self.late) {
+        for ((minute, collector), (read_at, deltas)) in std::mem::take(&mut self.late) {
             let (collector, is_past_keeping) =
                 (self.streams.name(collector).clone(), is_past_keeping(minute + 59, now));
-            self.outputs.push_back(Output::Late(Late { minute, collector, read_at, is_past_keeping }));
+            self.outputs.push_back(Output::Late(Late {
+                minute,
+                collector,
+                read_at,
+                deltas,
+                is_past_keeping,
+            }));
         }
     }
 }

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use floodwall_archive::Deltas;
 use floodwall_model::{Count, Epoch};
 use floodwall_sketch::{Sketch, Snapshot};
 use floodwall_wire::query::{Backing, Status};
@@ -14,9 +15,24 @@ use crate::Now;
 use crate::counts::Counts;
 use crate::dual::Arbiter;
 use crate::streams::{StreamId, Streams};
+use crate::window::Lack;
 use crate::window::{Copied, Window};
 
 impl Windows {
+    /// The deltas that some windows have had, here or at a sibling, from the collectors that they lack something of.
+    pub(crate) fn merged_of_the_missing(&self, epochs: std::ops::Range<Epoch>, streams: &Streams) -> Deltas {
+        let windows = || self.ledgers.range(epochs.clone()).map(|(_, window)| window);
+        let missing = BTreeSet::from_iter(windows().flat_map(|it| &it.lacks).filter_map(Lack::collector));
+        let copied = windows().flat_map(|it| &it.copied).flat_map(|it| &it.deltas);
+        let copied =
+            copied.map(|(stream, merged)| (*stream, merged)).filter(|((id, _), _)| missing.contains(id));
+        let mut deltas = Deltas::new();
+        for ((_, life), merged) in missing.iter().flat_map(|id| streams.all_merged(*id)).chain(copied) {
+            deltas.entry(life).or_default().extend(merged.iter().cloned());
+        }
+        deltas
+    }
+
     /// The window with the identities of all the deltas that may be in it.
     pub(crate) fn export(
         &mut self,

@@ -132,7 +132,8 @@ async fn a_record_for_a_minute_whose_windows_are_gone_supersedes_it() {
 
 #[tokio::test(start_paused = true)]
 async fn what_a_collector_resends_after_a_long_stop_supersedes_a_minute_only_if_some_of_it_is_new() {
-    for (stop_seconds, is_new) in [(260.0, false), (260.0, true), (700.0, false)] {
+    let cases = [(260.0, false, false), (260.0, true, false), (700.0, false, false), (260.0, true, true)];
+    for (stop_seconds, is_new, restarts) in cases {
         let mut shard = Shard::start().await;
         let start = shard.run_into_next_minute(45).await;
         if is_new {
@@ -142,6 +143,10 @@ async fn what_a_collector_resends_after_a_long_stop_supersedes_a_minute_only_if_
         let spool = shard.collectors[0].sent.clone();
         shard.collectors[0].running = false;
         shard.run(stop_seconds).await;
+        if restarts {
+            shard.restart("a");
+            shard.run(10.0).await;
+        }
         shard.restart_collector(0);
         shard.run(2.0).await;
         assert!(!saved(&mut shard, "a", start).await.superseded);
@@ -174,8 +179,7 @@ async fn what_a_restored_collector_resends_supersedes_no_minute_that_has_it() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "a resend passed for late data"]
-async fn known_issue_a_restarted_replica_knows_a_resend_from_late_data() {
+async fn a_restarted_replica_knows_a_resend_from_late_data() {
     resend_from_a_backup(Some("a")).await;
 }
 

@@ -14,11 +14,16 @@ const SURELY_LATER_MS: i64 = 1000;
 const MAX_CHECKED: usize = 16;
 
 impl Keeper {
-    pub(super) fn handle_late(&mut self, &Late { minute, ref collector, read_at, is_past_keeping }: &Late) {
+    pub(super) fn handle_late(&mut self, late: &Late) {
+        let &Late { minute, ref collector, read_at, ref deltas, is_past_keeping } = late;
         let lacks_it = |saved: Minute| {
             let made_at = saved.notes.map_or(Time::start_of(minute + 120), |notes| notes.made_at);
-            read_at.ms_since(made_at) > SURELY_LATER_MS
-                || (is_past_keeping && saved.missing.iter().any(|missing| *missing.name == **collector))
+            let is_resend = deltas.iter().all(|(stream, sequences)| {
+                let merged = saved.merged.get(stream);
+                merged.is_some_and(|merged| sequences.iter().all(|run| merged.gaps(run).next().is_none()))
+            });
+            let is_missed = saved.missing.iter().any(|missing| *missing.name == **collector);
+            read_at.ms_since(made_at) > SURELY_LATER_MS || (is_past_keeping && is_missed && !is_resend)
         };
         if !self.inventory.superseded.contains(&minute)
             && self.read(minute, Store::read).is_some_and(|(_, saved)| lacks_it(saved))

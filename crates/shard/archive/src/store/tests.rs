@@ -45,6 +45,7 @@ fn value(start: Epoch, rows: &Rows) -> Bytes {
         open: false,
         seconds,
         absent: None,
+        merged: Default::default(),
     })
     .with_summary(&summary)
     .into_candidate()
