@@ -99,7 +99,7 @@ def upgrade(release):
 
 def main():
     with ThreadPoolExecutor() as pool:
-        wrong = [loss for each in pool.map(upgrade, ["0.3.0", "0.4.0", "0.5.0", "0.6.0"]) for loss in each]
+        wrong = [loss for each in pool.map(upgrade, ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"]) for loss in each]
     return not wrong, "\n".join(wrong) or "nothing was lost from any release"
 
 

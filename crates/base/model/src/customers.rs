@@ -1,5 +1,6 @@
 //! Who owns an address.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
@@ -173,17 +174,29 @@ impl Customers {
     }
 }
 
+/// What is stored of [`Customers`].
+#[derive(Serialize, Deserialize)]
+struct Stored<'a> {
+    rows: Cow<'a, [Row]>,
+    places: Cow<'a, [Place]>,
+    recounts: Arc<Vec<Recount>>,
+    eras: Arc<Vec<crate::Era>>,
+}
+
 impl Serialize for Customers {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (&self.rows, &self.places, &self.recounts, &self.eras).serialize(serializer)
+        let (rows, places) = (Cow::from(&self.rows), Cow::from(&self.places));
+        Stored { rows, places, recounts: self.recounts.clone(), eras: self.eras.clone() }
+            .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Customers {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (rows, mut places, recounts, eras) = <(Vec<Row>, Vec<Place>, _, _)>::deserialize(deserializer)?;
+        let Stored { rows, places, recounts, eras } = Stored::deserialize(deserializer)?;
+        let mut places = places.into_owned();
         places.sort_by_key(Place::row);
-        Ok(Self { places, recounts, eras, ..rows.into() })
+        Ok(Self { places, recounts, eras, ..rows.into_owned().into() })
     }
 }
 

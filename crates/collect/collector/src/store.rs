@@ -14,7 +14,7 @@ use crate::outbox::{DeltaId, SavedMinutes, SpoolChanges};
 const NAME: &str = "collector";
 /// The version of the tables below, and of what is encoded in them. Spooled deltas are in the wire format,
 /// but a change to any other message must not cost a collector its database.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 /// When it was saved, and the postcard form of what was learned.
 const LEARNED: TableDefinition<(), (i64, &[u8])> = TableDefinition::new("learned");
 /// Shard, incarnation and sequence number; and the frame.

@@ -21,7 +21,7 @@ use crate::search::Search;
 use crate::totals::Sums;
 
 pub(crate) const NAME: &str = "attacks";
-pub(crate) const FORMAT: u32 = 3;
+pub(crate) const FORMAT: u32 = 4;
 
 /// A time, and an attack's id.
 type IndexKey = (i64, &'static str);

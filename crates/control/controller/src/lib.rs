@@ -62,3 +62,8 @@ pub async fn start(
     let handle = Handle::new(&mut downlink, consensus, Arc::new(files.plan));
     Ok((handle.clone(), driver::run(handle, downlink, member, files.base, files.texts)))
 }
+
+/// The types that only the converter needs to name.
+pub mod stored {
+    pub use crate::state::{Outcome, State};
+}

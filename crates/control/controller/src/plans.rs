@@ -176,7 +176,7 @@ impl Registry {
     }
 
     /// Whether the newest plan has this meaning.
-    pub(crate) fn holds(&self, meaning: u64) -> bool {
+    pub fn holds(&self, meaning: u64) -> bool {
         self.plans.is_some() && self.meaning == meaning
     }
 

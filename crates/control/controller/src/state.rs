@@ -18,7 +18,7 @@ use crate::repeats::Repeats;
 
 /// One entry of the log.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Proposal {
+pub struct Proposal {
     /// True time at the controller that proposed it.
     pub(crate) at: Time,
     pub(crate) change: Change,
@@ -51,7 +51,7 @@ pub(crate) enum Request {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Outcome {
+pub enum Outcome {
     /// That of the last command.
     Rules(Result<Option<Arc<Rule>>, Refusal>),
     Reloaded(Result<Reloaded, Rejection>),
@@ -62,7 +62,7 @@ pub(crate) enum Outcome {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct State {
+pub struct State {
     pub(crate) registry: Registry,
     pub(crate) ledger: Ledger,
     pub(crate) access: Access,

@@ -1,169 +1,21 @@
-//! A collector's spooled deltas, and what it had learned of its exporters.
-//!
-//! Sketches, parcels and templates are read as today's types, which have not changed since 0.4.0. The first change to
-//! one of those must put a frozen copy here. The simulator's kept folders fail until it does.
+//! Today's spooled deltas, from those of 0.7.0. What a collector has learned of its exporters has not changed.
 
-use std::net::IpAddr;
-
-use floodwall_model::{Count, Epoch, Time};
 use floodwall_node::Frame;
-use floodwall_sketch::Sketch;
 use floodwall_wire::Message;
-use floodwall_wire::delta::{Attribution, Close, Delta};
-use floodwall_wire::dual::{Exports, Folded, Parcel, Source, Stretch};
-use floodwall_wire::gap::Gap;
-use ipnet::IpNet;
-use redb::{ReadableTable, TableDefinition, WriteTransaction};
-use serde::{Deserialize, Serialize};
+use redb::WriteTransaction;
 
-use crate::tables::{Result, decode, open, rewrite};
+use crate::tables::{Result, decode, rewrite};
 use crate::unchanged::same;
-use crate::{Block, frozen};
+use crate::v070::wire::delta as old;
 
 /// Shard, incarnation and sequence number.
-type DeltaId = (u16, u64, u64);
+pub(crate) type DeltaId = (u16, u64, u64);
 
 pub(crate) fn convert(transaction: &WriteTransaction) -> Result {
     // An empty frame is given up like any other that is damaged.
-    rewrite::<DeltaId>(transaction, "sketch_spool", |bytes| {
-        Ok(decode(bytes).map(frame).unwrap_or_default())
-    })?;
-    let (blocks, mut spool) =
-        (open::<DeltaId>(transaction, "spool")?, open::<DeltaId>(transaction, "sketch_spool")?);
-    for row in blocks.iter()? {
-        let (id, bytes) = row?;
-        spool.insert(id.value(), &*decode(bytes.value()).map(sketched).map(frame).unwrap_or_default())?;
-    }
-    transaction.delete_table(blocks)?;
-    convert_roster(transaction)
+    rewrite::<DeltaId>(transaction, "sketch_spool", |bytes| Ok(decode(bytes).map(frame).unwrap_or_default()))
 }
 
-/// What was learned ends with the roster, of which every release saved fewer fields. An empty map is one zero byte.
-/// No release noted which minutes were saved.
-pub(crate) fn convert_roster(transaction: &WriteTransaction) -> Result {
-    transaction.open_table(TableDefinition::<(u16, i64), i64>::new("saved_minutes"))?;
-    let mut learned = transaction.open_table(TableDefinition::<(), (i64, &[u8])>::new("learned"))?;
-    let padded = learned.get(())?.map(|saved| (saved.value().0, [saved.value().1, &[0; 7]].concat()));
-    if let Some((saved_at, bytes)) = padded {
-        learned.insert((), (saved_at, &*bytes))?;
-    }
-    Ok(())
-}
-
-/// A delta of 0.6.0 lacks the last field, which is a list.
-pub(crate) fn convert_from_v060(transaction: &WriteTransaction) -> Result {
-    let mut spool = open::<DeltaId>(transaction, "sketch_spool")?;
-    let ids = spool.iter()?.map(|row| Ok(row?.0.value())).collect::<Result<Vec<_>>>()?;
-    for id in ids {
-        let padded = spool.get(id)?.map(|frame| [frame.value(), &[0]].concat());
-        spool.insert(id, &*padded.unwrap_or_default())?;
-    }
-    convert_roster(transaction)
-}
-
-#[derive(Deserialize)]
-struct Head {
-    _kind_of_message: u32,
-    incarnation: u64,
-    sequence: u64,
-    read_at: Time,
-    first_window: Epoch,
-    seen_through: Time,
-}
-
-/// A delta of 0.4.0 or 0.5.0.
-#[derive(Deserialize)]
-struct SketchDelta {
-    head: Head,
-    sketched_through: Epoch,
-    closed_through: Epoch,
-    sketches: Vec<Sketch>,
-    exports: Exports,
-    outlook: Vec<(Epoch, Vec<OldGap>)>,
-    closes: Vec<(Epoch, u64, Count, Vec<OldGap>, bool)>,
-    attributions: Vec<(IpNet, Epoch, frozen::Detail)>,
-}
-
-#[derive(Deserialize)]
-struct OldGap<R = Reason>(Option<IpAddr>, R, f32);
-
-#[derive(Serialize, Deserialize)]
-#[rustfmt::skip]
-enum Reason {
-    WarmingUp, Silent, Absent, Delayed, TooSlow, SequenceGap, NoSequence, Restart, ClockStep, Stall, UnknownTemplate,
-    UnknownRate, RateChange, AmbiguousRate, Unusable, Impossible, AgentDrops, SocketDrop, TooManyExporters, TimeStep,
-    TimeDoubt, HandedOver, BeforeUpgrade, IdleSequenceGap,
-}
-
-fn frame(old: SketchDelta) -> Vec<u8> {
-    let gap = |OldGap(exporter, reason, part): OldGap| Gap { exporter, reason: same(&reason), part };
-    let gaps = |old: Vec<OldGap>| old.into_iter().map(gap).collect();
-    let close = |(epoch, plan, total, old, is_never_whole)| Close {
-        epoch,
-        plan,
-        total,
-        gaps: gaps(old),
-        is_never_whole,
-        // It was not noted. This is the slack of flow times in whole seconds.
-        precision_ms: 1000,
-    };
-    let attribution = |(target, epoch, detail): (_, _, frozen::Detail)| Attribution {
-        target,
-        epoch,
-        exporters: same(&detail.exporters),
-    };
-    let delta = Delta {
-        incarnation: old.head.incarnation,
-        sequence: old.head.sequence,
-        kept: Default::default(),
-        read_at: old.head.read_at,
-        first_window: old.head.first_window,
-        seen_through: old.head.seen_through,
-        sketched_through: old.sketched_through,
-        closed_through: old.closed_through,
-        sketches: old.sketches,
-        exports: old.exports,
-        outlook: old.outlook.into_iter().map(|(epoch, old)| (epoch, gaps(old))).collect(),
-        closes: old.closes.into_iter().map(close).collect(),
-        attributions: old.attributions.into_iter().map(attribution).collect(),
-        groups: Vec::new(),
-    };
-    Frame::new(&Message::Delta(delta.into())).0.into()
-}
-
-/// A delta of 0.3.0. Its attributions follow, and are not read.
-#[derive(Deserialize)]
-struct BlockDelta {
-    head: Head,
-    blocks: Vec<Block>,
-    folded: Option<(Vec<Source>, Stretch)>,
-    parcels: Vec<BlockParcel>,
-    closes: Vec<(Epoch, u64, Count, Vec<OldGap<String>>)>,
-}
-
-#[derive(Deserialize)]
-struct BlockParcel(Source, IpAddr, Time, Stretch, Vec<u32>, Vec<Block>);
-
-fn sketched(BlockDelta { head, blocks, folded, parcels, closes }: BlockDelta) -> SketchDelta {
-    let sketches = |blocks: &[Block]| blocks.iter().filter_map(Block::convert).collect();
-    let folded =
-        folded.into_iter().flat_map(|(all, sent)| all.into_iter().map(move |source| Folded { source, sent }));
-    let parcels = parcels.into_iter().map(|BlockParcel(source, exporter, since, sent, prints, blocks)| {
-        Parcel { source, exporter, since, sent, prints, sketches: sketches(&blocks) }
-    });
-    let gap = |OldGap(exporter, _, part)| OldGap(exporter, Reason::BeforeUpgrade, part);
-    SketchDelta {
-        sketched_through: head.read_at.epoch() - 1,
-        closed_through: closes.iter().map(|close| close.0).max().unwrap_or(Epoch::MIN),
-        head,
-        sketches: sketches(&blocks),
-        exports: Exports { folded: folded.collect(), parcels: parcels.collect() },
-        outlook: Vec::new(),
-        closes: (closes.into_iter())
-            .map(|(epoch, plan, total, gaps)| {
-                (epoch, plan, total, gaps.into_iter().map(gap).collect(), false)
-            })
-            .collect(),
-        attributions: Vec::new(),
-    }
+fn frame((_, delta): old::Frame) -> Vec<u8> {
+    Frame::new(&Message::Delta(same(&delta))).0.into()
 }

@@ -4,8 +4,8 @@
 //! the transaction that gives it its new stamp. So a crash leaves it wholly old or wholly new, and the earlier release
 //! refuses it afterwards.
 //!
-//! [`frozen`] and [`v060`] have the released types, and [`to_v060`] leads from the first to the second. Those never change.
-//! The other modules build today's types, and whoever changes a stored type changes its step with it.
+//! [`frozen`], [`v060`] and [`v070`] have the released types, and [`to_v060`] and [`to_v070`] lead from each to the next. Those
+//! never change. The other modules build today's types from 0.7.0's, and whoever changes a stored type changes its step with it.
 
 // The type parameters that `fields!` makes are named after fields.
 #![allow(non_camel_case_types)]
@@ -14,7 +14,6 @@
 mod unchanged;
 
 mod attacks;
-mod blocks;
 mod collector;
 mod enforcer;
 mod frozen;
@@ -25,32 +24,44 @@ mod tables;
 #[cfg(test)]
 mod tests;
 mod to_v060;
+mod to_v070;
 mod v060;
+mod v070;
 
 use floodwall_node::seam::{Converter, Step};
 use floodwall_node::{ARCHIVE, Env};
 
-pub use blocks::Block;
+pub use to_v070::blocks::Block;
 
 /// Lets a node open a data folder of any release since 0.3.0.
 pub fn attach(env: Env) -> Env {
     Env { disk: env.disk.with_converter(Converter { step_for, replay: log::replay }), ..env }
 }
 
+/// Some steps, one after another.
+macro_rules! steps {
+    ($($step:expr),*) => { |transaction| [$($step as Step),*].iter().try_for_each(|step| step(transaction)) };
+}
+
 /// By a database's name and the stamp that a release gave it. A step runs only if the owner's stamp has risen since.
 fn step_for(name: &str, stamp: u32) -> Option<Step> {
     Some(match (name, stamp) {
-        ("raft", 1) => |it| to_v060::log::convert(it).and_then(|()| log::convert(it)),
-        ("raft", 2) => log::convert,
-        ("plans", 2) => plan::convert_cache,
-        ("rules", 1) => |it| to_v060::enforcer::convert(it).and_then(|()| enforcer::convert(it)),
-        ("rules", 2) => enforcer::convert,
+        // Each release marks what it inherits once more.
+        ("raft", 1) => steps![to_v060::log::convert, log::convert, log::convert],
+        ("raft", 2) => steps![log::convert, log::convert],
+        ("raft", 3) => log::convert,
+        ("plans", 2) => |it| plan::convert_cache(it, to_v060::plan::plan),
+        ("plans", 3) => |it| plan::convert_cache(it, v070::model::Plan::clone),
+        ("rules", 1) => steps![to_v060::enforcer::convert, to_v070::enforcer::convert, enforcer::convert],
+        ("rules", 2) => steps![to_v070::enforcer::convert, enforcer::convert],
+        ("rules", 3) => enforcer::convert,
         // A restore keeps the replaced folder's file under the second name.
-        ("attacks" | "attacks-newer", 1) => attacks::convert,
-        // It has also gained a table of its retention, which is made when that is first noted.
-        ("attacks" | "attacks-newer", 2) => attacks::convert_heads,
-        ("collector", 1) => collector::convert,
-        ("collector", 2) => collector::convert_from_v060,
+        ("attacks" | "attacks-newer", 1) => steps![to_v070::attacks::convert, attacks::convert],
+        ("attacks" | "attacks-newer", 2) => steps![to_v070::attacks::convert_heads, attacks::convert],
+        ("attacks" | "attacks-newer", 3) => attacks::convert,
+        ("collector", 1) => steps![to_v070::collector::convert, collector::convert],
+        ("collector", 2) => steps![to_v070::collector::convert_from_v060, collector::convert],
+        ("collector", 3) => collector::convert,
         // A saved minute never changes, and a month of them would take long to write again.
         (ARCHIVE, 1) => |_| Ok(()),
         _ => return None,

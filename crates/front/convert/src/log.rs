@@ -1,4 +1,4 @@
-//! A controller's log, as 0.6.0 left it.
+//! A controller's log, as an earlier release left it.
 //!
 //! A controller cannot tell by itself how much of its log is committed, so the entries keep their places and their
 //! bytes. Raft settles which of them count, and [`replay`] says what those come to. See `journal/converter.md`.
@@ -6,13 +6,14 @@
 use bytes::Bytes;
 use redb::WriteTransaction;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::tables::{Result, decode, encode, rewrite};
 use crate::to_v060::log as earlier;
-use crate::v060::controller::State;
+use crate::{to_v070, v060, v070};
 
-/// A command or a snapshot of 0.6.0, which may have inherited it in turn.
+/// A command or a snapshot of 0.6.0 or 0.7.0, which may have inherited it in turn.
 #[derive(Deserialize)]
 enum Stored<Own, Inherited> {
     Own(Own),
@@ -22,7 +23,7 @@ enum Stored<Own, Inherited> {
 /// An earlier release's snapshot, and its commands since.
 type Inheritance = (Option<Bytes>, Vec<Bytes>);
 
-/// Marks every command as inherited. Its bytes then include the flag that 0.6.0 gave it.
+/// Marks every command as inherited. Its bytes then include the flag that its release gave it.
 pub(crate) fn convert(transaction: &WriteTransaction) -> Result {
     rewrite::<u64>(transaction, "log", |entry| {
         let entry = unsealed(entry).ok_or_else(|| corrupted("an entry fails its checksum"))?;
@@ -49,10 +50,28 @@ pub(crate) fn sealed(body: &[u8]) -> Vec<u8> {
 }
 
 pub(crate) fn replay(snapshot: Option<&[u8]>, commands: &[Bytes]) -> Result<Vec<u8>> {
-    Ok(encode(&crate::state::state(released_state(snapshot, commands)?)))
+    Ok(encode(&crate::state::state(state_070(snapshot, commands)?)))
 }
 
-pub(crate) fn released_state(snapshot: Option<&[u8]>, commands: &[Bytes]) -> Result<State> {
+pub(crate) fn state_070(snapshot: Option<&[u8]>, commands: &[Bytes]) -> Result<v070::controller::State> {
+    let inherit =
+        |snapshot: Option<&[u8]>, all: &[Bytes]| state_060(snapshot, all).map(to_v070::state::state);
+    released_state(snapshot, commands, inherit, |state, command| drop(state.apply(command)))
+}
+
+pub(crate) fn state_060(snapshot: Option<&[u8]>, commands: &[Bytes]) -> Result<v060::controller::State> {
+    let inherit =
+        |snapshot: Option<&[u8]>, all: &[Bytes]| Ok(earlier::state(&earlier::released_state(snapshot, all)?));
+    released_state(snapshot, commands, inherit, |state, command| _ = state.apply(command))
+}
+
+/// What a release made of its log, which may begin with what it inherited.
+fn released_state<State: DeserializeOwned, Command: DeserializeOwned>(
+    snapshot: Option<&[u8]>,
+    commands: &[Bytes],
+    inherit: impl Fn(Option<&[u8]>, &[Bytes]) -> Result<State>,
+    apply: impl Fn(&mut State, Command),
+) -> Result<State> {
     let mut image: Stored<State, Inheritance> =
         snapshot.map(decode).transpose()?.unwrap_or(Stored::Inherited(Inheritance::default()));
     let mut own = Vec::new();
@@ -65,12 +84,10 @@ pub(crate) fn released_state(snapshot: Option<&[u8]>, commands: &[Bytes]) -> Res
     }
     let mut state = match image {
         Stored::Own(state) => state,
-        Stored::Inherited((snapshot, all)) => {
-            earlier::state(&earlier::released_state(snapshot.as_deref(), &all)?)
-        }
+        Stored::Inherited((snapshot, all)) => inherit(snapshot.as_deref(), &all)?,
     };
     for command in own {
-        state.apply(decode(&command)?);
+        apply(&mut state, decode(&command)?);
     }
     Ok(state)
 }

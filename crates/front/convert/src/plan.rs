@@ -1,20 +1,28 @@
-//! A node's cache of plans.
+//! Today's plans, and a node's cache of them.
 
+use floodwall_model::Plan;
 use floodwall_node::seam::encode_plan;
 use redb::WriteTransaction;
+use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::tables::{Result, decode, open};
-use crate::to_v060;
-use crate::unchanged::by_position;
+use crate::unchanged::same;
+use crate::v070::model as old;
+
+pub(crate) fn plan(old: &old::Plan) -> Plan {
+    same(old)
+}
 
 /// A plan is cached under the digest of its bytes. It gets the bytes that the controllers give it, so no node fetches it again.
-pub(crate) fn convert_cache(transaction: &WriteTransaction) -> Result {
+pub(crate) fn convert_cache<T: DeserializeOwned>(
+    transaction: &WriteTransaction,
+    to_v070: fn(&T) -> old::Plan,
+) -> Result {
     let (mut table, mut plans) = (open::<u64>(transaction, "plans")?, Vec::new());
     while let Some((digest, bytes)) = table.pop_first()? {
         if xxh3_64(bytes.value()) == digest.value() {
-            let plan = to_v060::plan::plan(&decode(&zstd::decode_all(bytes.value())?)?);
-            plans.push(encode_plan(&by_position(&plan)));
+            plans.push(encode_plan(&plan(&to_v070(&decode(&zstd::decode_all(bytes.value())?)?))));
         }
     }
     plans.iter().try_for_each(|bytes| Ok(table.insert(xxh3_64(bytes), &**bytes).map(drop)?))

@@ -1,36 +1,58 @@
-//! Today's replicated state, from that of 0.6.0.
+//! Today's replicated state, from that of 0.7.0.
 
-use floodwall_controller::{Access, Drains, Entry, Registry};
-use floodwall_rules::{Event, Ledger};
+use floodwall_controller::stored::{Outcome, State};
+use floodwall_controller::{Draft, Entry, Route};
+use floodwall_model::Plan;
+use floodwall_rules::Event;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::unchanged::{by_position, same};
-use crate::v060::controller::State;
-use crate::v060::rules::Packed;
+use crate::plan::plan;
+use crate::tables::{decode, encode};
+use crate::unchanged::{same, set, tree};
+use crate::v070::rules::{Ledger, Packed};
+use crate::v070::{controller as old, model};
 
-/// The fields of the controller's `State`, in order.
-pub(crate) fn state(mut old: State) -> impl Serialize {
+pub(crate) fn state(mut old: old::State) -> State {
     old.ledger.journal.pages.iter_mut().for_each(|page| repack::<_, Event>(&mut page.events));
     old.access.log.pages.iter_mut().for_each(|page| repack::<_, Entry>(&mut page.packed));
-    // A plan's meaning is the digest of its bytes. Should those change, it must be worked out again, and the caches converted.
-    let registry = by_position::<Registry>(&old.registry);
-    let access = same::<Access>(&old.access).with_names_of(&registry);
-    let ledger = same::<Ledger>(&old.ledger);
-    let last_event = ledger.events_after(ledger.last_event().saturating_sub(1)).next().map(|it| it.at);
-    let last_change = last_event.max(access.log().next().map(|it| it.at));
-    fields! {
-        registry: registry,
-        ledger: ledger,
-        access: access,
+    for (.., outcome) in &mut old.repeats.0 {
+        let todays = decode::<old::Outcome>(outcome).map(|it| encode(&same::<Outcome>(&it)));
+        *outcome = todays.unwrap_or_default().into();
+    }
+    let files = old.registry.newest().map(|newest| as_in_files(newest));
+    if let Some(files) = files.filter(|it| xxh3_64(&encode(it)) == old.registry.meaning) {
+        old.registry.meaning = meaning(plan(&files));
+    }
+    same(&fields! {
+        registry: &old.registry,
+        ledger: ledger(&old.ledger),
+        access: &old.access,
         lineage: old.lineage,
         first_plan: old.first_plan,
         restored_at: old.restored_at,
-        drains: same::<Drains>(&old.drains),
-        repeats: Vec::<()>::new(),
-        known_through: last_change.map_or(0, |at| at.epoch()),
-        forgotten: Vec::<()>::new(),
-    }
+        drains: &old.drains,
+        repeats: &old.repeats,
+        known_through: old.known_through,
+        forgotten: &old.forgotten,
+    })
+}
+
+fn ledger(old: &Ledger) -> impl Serialize {
+    let mut ledger = tree(old);
+    // A pause was in effect from its commit.
+    set(&mut ledger, &["tail", "pause_holds_from"], &old.is_paused().then_some(model::Time(0)));
+    ledger
+}
+
+pub(crate) fn as_in_files(plan: &model::Plan) -> model::Plan {
+    model::Plan { version: 0, from: 0, customers: plan.customers.rows().to_vec().into(), ..plan.clone() }
+}
+
+/// It is the digest of a plan's bytes, and files that have not changed must still have it.
+fn meaning(plan: Plan) -> u64 {
+    Draft::new(plan.into(), Route::Start).meaning()
 }
 
 /// Leaves today's items in a page, whose bytes are then carried over as they are.

@@ -8,9 +8,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const CHANGED: &str = "has changed, so its step in the converter must change too";
-/// The one field that is dropped, and a neighbour that tells its struct. An incident's `worst` only stood for what its pages
-/// had said, which the hooks keep.
-const DISUSED: [&str; 2] = ["worst", "is_paged"];
+/// The fields that are dropped, each with a neighbour that tells its struct.
+const DISUSED: &[[&str; 2]] = &[
+    // An incident's only stood for what its pages had said, which the hooks keep.
+    ["worst", "is_paged"],
+];
 
 /// A value whose fields and variants have kept their names. Their order may have changed, and a new field gets its
 /// `#[serde(default)]`, which must be empty, zero, false or `None`.
@@ -52,7 +54,20 @@ fn checked<T: Serialize>(old: &impl Serialize, new: Result<T, impl std::fmt::Dis
     }
 }
 
-fn tree(value: &impl Serialize) -> Value {
+/// Gives a struct, which a path of fields leads to in a [`tree`], a new field or a new value for one.
+#[track_caller]
+pub(crate) fn set(within: &mut Value, path: &[&str], value: &impl Serialize) {
+    let (name, rest) = path.split_first().expect("a path names a field");
+    let fields = within.as_map_mut().expect("a path leads through structs");
+    let at = fields.iter().position(|(key, _)| key.as_text() == Some(name)).unwrap_or_else(|| {
+        fields.push(((*name).into(), Value::Null));
+        fields.len() - 1
+    });
+    if rest.is_empty() { fields[at].1 = tree(value) } else { set(&mut fields[at].1, rest, value) }
+}
+
+/// A value in a form that can be amended before it goes to [`same`].
+pub(crate) fn tree(value: &impl Serialize) -> Value {
     Value::serialized(value).expect("stored types have a CBOR form")
 }
 
@@ -60,8 +75,12 @@ fn is_kept(old: &Value, new: &Value) -> bool {
     match (old, new) {
         (Value::Map(old), Value::Map(new)) => {
             let had = |name: &Value| old.iter().any(|(key, _)| key == name);
-            let mut used =
-                old.iter().filter(|(name, _)| name.as_text() != Some(DISUSED[0]) || !had(&DISUSED[1].into()));
+            let is_disused = |name: &Value| {
+                DISUSED
+                    .iter()
+                    .any(|&[field, neighbour]| name.as_text() == Some(field) && had(&neighbour.into()))
+            };
+            let mut used = old.iter().filter(|(name, _)| !is_disused(name));
             used.all(|(name, old)| new.iter().any(|(key, new)| key == name && is_kept(old, new)))
                 && new.iter().all(|(name, value)| had(name) || (name.is_text() && is_blank(value)))
         }
@@ -81,7 +100,7 @@ fn is_blank(value: &Value) -> bool {
 }
 
 #[test]
-fn a_value_may_gain_only_blank_fields_and_lose_only_an_incidents_worst() {
+fn a_value_may_gain_only_blank_fields_and_lose_only_disused_ones() {
     let old = tree(&fields! { worst: 1, size: 2 });
     assert!(is_kept(&old, &tree(&fields! { size: 2, worst: 1, added: false })));
     assert!(!is_kept(&old, &tree(&fields! { size: 2, worst: 1, added: true })));

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Disk, ReopeningDatabase, stamp};
 
 /// Values are plans as they travel, so this rises with any change to [`Plan`].
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const PLANS: TableDefinition<PlanDigest, &[u8]> = TableDefinition::new("plans");
 const CHANGES: TableDefinition<(), u64> = TableDefinition::new("changes");
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use floodwall_model::{Class, Epoch, Time, Volume};
+use crate::v060::model::{Class, Epoch, Time, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +26,13 @@ pub(crate) struct Head {
 pub(crate) struct Details {
     pub(crate) story: String,
     pub(crate) vectors: BTreeMap<Class, Volume>,
-    /// What each dropped, and its peak.
-    pub(crate) edges: BTreeMap<String, (Volume, Volume)>,
+    pub(crate) edges: BTreeMap<String, AtEdge>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AtEdge {
+    dropped: Volume,
+    peak: Volume,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

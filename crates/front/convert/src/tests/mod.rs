@@ -4,17 +4,43 @@
 
 use bytes::Bytes;
 use ciborium::Value;
-use floodwall_rules::{Origin, Rule, SealKey, Unblocked};
+use floodwall_controller::stored::State;
+use floodwall_controller::{Access, Registry};
+use floodwall_rules::{Ledger, Origin, Rule, SealKey, Unblocked};
 
 use crate::frozen::{self, StoredLedger};
-use crate::tables::decode;
+use crate::tables::{decode, encode};
 use crate::to_v060::{ledger, log};
+use crate::to_v070;
 use crate::unchanged::same;
 
 mod v060;
+mod v070;
 
-fn todays_ledger(old: &frozen::Ledger, plan: Option<&frozen::Plan>) -> floodwall_rules::Ledger {
-    same(&ledger::ledger(old, plan))
+fn histories(packed: &[u8]) -> Vec<(Vec<Bytes>, Bytes)> {
+    decode(&zstd::decode_all(packed).unwrap()).unwrap()
+}
+
+fn flagged(is_inherited: bool, log: &[Bytes]) -> Vec<Bytes> {
+    log.iter().map(|command| encode(&(is_inherited, command)).into()).collect()
+}
+
+fn own_snapshot(state: &[u8]) -> Vec<u8> {
+    [&encode(&false), state].concat()
+}
+
+fn todays_state(old: &frozen::State) -> State {
+    crate::state::state(to_v070::state::state(log::state(old)))
+}
+
+/// The first fields of an encoded state.
+fn parts(state: &[u8]) -> (Registry, Ledger, Access) {
+    decode(state).unwrap()
+}
+
+fn todays_ledger(old: &frozen::Ledger, plan: Option<&frozen::Plan>) -> Ledger {
+    let state = crate::v060::controller::State { ledger: ledger::ledger(old, plan), ..Default::default() };
+    parts(&encode(&crate::state::state(to_v070::state::state(state)))).1
 }
 
 fn todays_filter(old: &frozen::Filter) -> floodwall_model::Filter {
@@ -23,13 +49,13 @@ fn todays_filter(old: &frozen::Filter) -> floodwall_model::Filter {
 
 /// `unkept` names the parts of a state that the release's snapshots lacked.
 fn assert_replayed_as_released(packed: &[u8], unkept: &[&str]) {
-    let histories: Vec<(Vec<Bytes>, Bytes)> = decode(&zstd::decode_all(packed).unwrap()).unwrap();
+    let histories = histories(packed);
     assert!(histories.len() >= 100);
     let state = |snapshot, commands| {
         let mut old = log::released_state(snapshot, commands).unwrap();
         // They say which of an operator's matches a flood added.
         old.ledger.tail.notes.retain(|_, _| !unkept.contains(&"notes"));
-        Value::serialized(&crate::state::state(log::state(&old))).unwrap()
+        Value::serialized(&todays_state(&old)).unwrap()
     };
     for (seed, (log, snapshot)) in histories.iter().enumerate() {
         assert_alike(&state(None, log), &state(Some(snapshot), &[]), unkept, &format!("history {seed}"));
@@ -139,7 +165,7 @@ fn what_a_flood_added_to_an_operators_rule_stays_the_floods() {
 
 #[test]
 fn the_attack_records_that_a_restore_takes_over_are_converted_too() {
-    for stamp in 1..=2 {
+    for stamp in 1..=3 {
         assert!(["attacks", "attacks-newer"].iter().all(|name| crate::step_for(name, stamp).is_some()));
     }
 }

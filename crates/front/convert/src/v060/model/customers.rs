@@ -57,7 +57,7 @@ pub(crate) fn subnet_of(address: IpAddr) -> IpNet {
 }
 
 /// The customer file. Two are equal if their rows are.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Customers {
     rows: Vec<Row>,
     /// The places that were chosen by load, in order of row.
@@ -97,20 +97,6 @@ impl Customers {
         let target = target.trunc();
         let first = self.rows.partition_point(|row| row.prefix < target);
         self.rows[first..].iter().take_while(move |row| target.contains(&row.prefix))
-    }
-}
-
-impl Serialize for Customers {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (&self.rows, &self.places, &self.recounts, &self.eras).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Customers {
-    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (rows, mut places, recounts, eras) = <(Vec<Row>, Vec<Place>, _, _)>::deserialize(deserializer)?;
-        places.sort_by_key(Place::row);
-        Ok(Self { places, recounts, eras, ..rows.into() })
     }
 }
 

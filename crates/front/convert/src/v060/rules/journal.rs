@@ -61,7 +61,7 @@ pub(crate) struct Page {
 pub(crate) struct Journal {
     pub(crate) history: VecDeque<Arc<Rule>>,
     /// The latest undelivered events.
-    recent: VecDeque<Event>,
+    pub(crate) recent: VecDeque<Event>,
     pub(crate) sequence: u64,
     pub(crate) progress: Progress,
     /// The undelivered events before the recent ones.

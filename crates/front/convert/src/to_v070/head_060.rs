@@ -1,6 +1,6 @@
 //! A record's head as 0.6.0 stored it.
 
-use floodwall_model::{ClassSet, Epoch, RuleId, Time, Volume};
+use crate::v060::model::{ClassSet, Epoch, RuleId, Time, Volume};
 use ipnet::IpNet;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};

@@ -1,0 +1,33 @@
+//! The outcomes of the latest requests that came with a key, so that one which is sent again is answered and not made again.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::v070::controller::state::Outcome;
+use crate::v070::model::Time;
+
+/// So many are kept whatever their age, since the clocks can step.
+const FEWEST: usize = 1000;
+const MOST: usize = 10_000;
+/// The command line gives up well within this.
+const KEPT_MS: i64 = 3_600_000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Repeats(pub(crate) VecDeque<(u64, Time, Bytes)>);
+
+impl Repeats {
+    pub(crate) fn outcome(&self, key: u64) -> Option<Outcome> {
+        let (.., outcome) = self.0.iter().rfind(|(known, ..)| *known == key)?;
+        postcard::from_bytes(outcome).ok()
+    }
+
+    pub(crate) fn note(&mut self, key: u64, outcome: &Outcome, at: Time) {
+        let bytes = postcard::to_stdvec(outcome).expect("replicated types have a postcard form");
+        self.0.push_back((key, at, bytes.into()));
+        while self.0.len() > if at.ms_since(self.0[0].1) > KEPT_MS { FEWEST } else { MOST } {
+            self.0.pop_front();
+        }
+    }
+}

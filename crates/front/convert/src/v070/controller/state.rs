@@ -1,0 +1,303 @@
+//! What the controllers replicate: the plans, the ledger of rules, the named tokens and the audit log.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::v060::controller::FolderTokens;
+use crate::v070::controller::access::{Access, Actor, Deed, Denial, Token};
+use crate::v070::controller::drains::{Drain, Drains};
+use crate::v070::controller::files::{Base, Draft};
+use crate::v070::controller::plans::{Found, Registry, Rejection, Reloaded};
+use crate::v070::controller::repeats::Repeats;
+use crate::v070::controller::words;
+use crate::v070::model::{Epoch, Lineage, Match, NodeName, Place, Plan, Time};
+use crate::v070::rules::{Command, Ledger, Measure, Origin, Refusal, Rule};
+
+/// One entry of the log.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    /// True time at the controller that proposed it.
+    pub(crate) at: Time,
+    pub(crate) change: Change,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Change {
+    Rules(Vec<Command>),
+    /// The first change after a restore, and whether that named a backup.
+    Begin(Lineage, bool),
+    /// An operator's request. If it succeeds, it enters the audit log in the same step.
+    Asked(Deed, Request),
+    /// New places for some rows of the plan with this version.
+    MoveRows(u64, Vec<Place>),
+    /// A controller has started.
+    Started(NodeName, Found),
+    /// A controller has started with these.
+    Tokens(NodeName, FolderTokens),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Rules(Command),
+    AddToken(Box<Token>),
+    RevokeToken(String),
+    Reload(Box<Draft>),
+    /// With the count of drains against which it was judged.
+    BeginDrain(Drain, u64),
+    EndDrain(String),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    /// That of the last command.
+    Rules(Result<Option<Arc<Rule>>, Refusal>),
+    Reloaded(Result<Reloaded, Rejection>),
+    Denied(Denial),
+    Nothing,
+    /// A drain's nodes and its end.
+    Drained(Vec<NodeName>, Time),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub(crate) registry: Registry,
+    pub(crate) ledger: Ledger,
+    pub(crate) access: Access,
+    pub(crate) lineage: Lineage,
+    /// The number of its first plan, or zero if no restore began it.
+    pub(crate) first_plan: u64,
+    /// When a restore began it.
+    pub(crate) restored_at: Option<Time>,
+    pub(crate) drains: Drains,
+    pub(crate) repeats: Repeats,
+    /// The second of the latest change. No name changed hands before it, except as this state says.
+    pub(crate) known_through: Epoch,
+    /// As in `crate::v070::controller::Holding`.
+    pub(crate) forgotten: Vec<(Epoch, Epoch)>,
+}
+
+impl State {
+    pub(crate) fn apply(&mut self, Proposal { at, change }: Proposal) -> Outcome {
+        let before = self.registry.meaning;
+        let room = self.registry.newest().map(|plan| (plan.policy.budget, plan.policy.trusted.len()));
+        let earlier = self.registry.newest().cloned();
+        // Controllers on a backup can report their start before any node tells them what they lack.
+        let is_start = matches!(change, Change::Started(..) | Change::Tokens(..));
+        let mut outcome = Outcome::Nothing;
+        match change {
+            Change::Rules(commands) => outcome = self.command(&commands, at),
+            Change::Asked(deed, request) => outcome = self.answer_once(deed, request, at),
+            Change::Started(controller, found) => {
+                let found = match found {
+                    Found::Draft(draft) if self.check_budget(&draft, at).is_err() => Found::Unusable,
+                    found => found,
+                };
+                self.handle_start(controller, at, |registry, name| registry.handle_start(name, found, at));
+            }
+            Change::MoveRows(version, places) => {
+                outcome = Outcome::Reloaded(self.registry.move_rows(version, places, at));
+            }
+            Change::Begin(lineage, is_backup) => self.begin(lineage, is_backup, at),
+            Change::Tokens(controller, tokens) => {
+                if self.access.list(tokens) {
+                    self.access
+                        .record(Deed::new(&files_of(&controller), "renew-tokens", "operator, read-only"), at);
+                }
+            }
+        }
+        if let Some(earlier) = earlier.filter(|_| self.registry.meaning != before) {
+            self.give_names(&earlier, at);
+        }
+        if let Some(plan) = self.registry.newest().filter(|_| self.registry.meaning != before) {
+            self.ledger.apply_plan(plan, at);
+            if room.is_some_and(|(budget, trusted)| {
+                plan.policy.budget < budget || plan.policy.trusted.len() > trusted
+            }) {
+                self.ledger.favour_large_floods(at);
+            }
+        }
+        if let Some(plans) = &self.registry.plans {
+            self.ledger.follow_plans(plans, self.registry.meaning != before, at);
+        }
+        if !is_start {
+            self.known_through = at.epoch();
+        }
+        outcome
+    }
+}
+
+impl State {
+    /// Parts the newest plan's new customers from any who had their names before.
+    fn give_names(&mut self, earlier: &Plan, at: Time) {
+        let Some(newest) = self.registry.newest() else { return };
+        let mut names = self.registry.tenure.newcomers(earlier, newest);
+        // Minutes and records outlive a restore, which forgets whose they were.
+        names.values_mut().for_each(|since| *since = self.restored_at.map_or(0, Time::epoch).max(*since));
+        names.iter().for_each(|(name, since)| self.ledger.give_name(name, *since));
+        self.access.give_names(names, at);
+    }
+
+    fn begin_plans(&mut self, at: Time) {
+        self.registry.begin_lineage(at);
+        self.first_plan = self.registry.version();
+    }
+
+    fn begin(&mut self, lineage: Lineage, is_backup: bool, at: Time) {
+        if std::mem::replace(&mut self.lineage, lineage) == lineage {
+            return;
+        }
+        let by = Actor::controllers();
+        let subject = match self.registry.version() {
+            0 => format!("lineage {lineage}, with no backup"),
+            version => format!("lineage {lineage}, from a backup of plan {version}"),
+        };
+        self.access.record(Deed::new(&by, "restore", subject), at);
+        for token in self.access.revoke_all() {
+            self.access.record(Deed::new(&by, "revoke-token", token), at);
+        }
+        self.begin_plans(at);
+        self.ledger.begin_lineage(lineage, at, self.registry.newest().map(|plan| &**plan));
+        self.restored_at = Some(at);
+        self.forgotten.push((self.known_through + 1, at.epoch()));
+        // A backup's drains may have been ended since, and would quiet alerts.
+        if is_backup {
+            for drain in std::mem::take(&mut self.drains).in_force(at) {
+                self.access.record(Deed::new(&by, "end-drain", &drain.target), at);
+            }
+        }
+    }
+
+    fn command(&mut self, commands: &[Command], at: Time) -> Outcome {
+        let Some(plans) = &self.registry.plans else { return Outcome::Nothing };
+        let outcomes = commands.iter().map(|command| self.ledger.apply(command, at, plans.newest()));
+        outcomes.fold(Outcome::Nothing, |_, outcome| Outcome::Rules(outcome))
+    }
+
+    fn handle_start(&mut self, controller: NodeName, at: Time, start: impl FnOnce(&mut Registry, NodeName)) {
+        let before = self.registry.version();
+        start(&mut self.registry, controller.clone());
+        if before == 0 && self.lineage != Lineage::FIRST {
+            self.begin_plans(at);
+            self.registry.revisions.retain(|revision| revision.version > 1);
+        }
+        if self.registry.version() != before {
+            let by = files_of(&controller);
+            self.access.record(Deed::new(&by, "start", format!("plan {}", self.registry.version())), at);
+        }
+    }
+
+    /// Nothing evicts an operator's rule, so a plan may not lower the budget below those that it would leave in force.
+    /// In a pause that goes for every rule, since none can give way to a cover.
+    fn check_budget(&self, Draft { plan, .. }: &Draft, at: Time) -> Result<(), Rejection> {
+        if self.registry.newest().is_none_or(|newest| newest.policy.budget <= plan.policy.budget) {
+            return Ok(());
+        }
+        let mut ledger = self.ledger.clone();
+        ledger.apply_plan(plan, at);
+        let own = ledger.rules().filter(|rule| matches!(rule.origin, Origin::Operator { .. })).count();
+        let (all, budget) = (ledger.rules().len(), plan.policy.budget as usize);
+        if own > budget {
+            Err(Rejection::BudgetTooLow(own))
+        } else if all > budget && ledger.is_paused() {
+            Err(Rejection::BudgetTooLowInPause(all))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// A refusal is kept too, or a try that arrives after it could still make the change. Files for a version that has passed
+    /// can never be taken, so theirs is not, and a sync can start again under its key.
+    fn answer_once(&mut self, deed: Deed, request: Request, at: Time) -> Outcome {
+        let key = deed.by.key;
+        let names_version =
+            matches!(&request, Request::Reload(draft) if matches!(draft.base, Base::Version(_)));
+        match key.and_then(|key| self.repeats.outcome(key)) {
+            // Each try draws its own token.
+            Some(Outcome::Nothing) if matches!(request, Request::AddToken(_)) => {
+                Outcome::Denied(Denial::TokenMade)
+            }
+            Some(Outcome::Nothing) if matches!(&request, Request::EndDrain(target) if self.drains.in_force(at).any(|it| it.target == *target)) => {
+                Outcome::Denied(Denial::OtherDrain)
+            }
+            Some(outcome) => outcome,
+            None => {
+                let outcome = self.answer(deed, request, at).unwrap_or_else(Outcome::Denied);
+                let is_overtaken =
+                    names_version && matches!(outcome, Outcome::Reloaded(Err(Rejection::Stale(_))));
+                if let Some(key) = key.filter(|_| !is_overtaken) {
+                    self.repeats.note(key, &outcome, at);
+                }
+                outcome
+            }
+        }
+    }
+
+    fn answer(&mut self, mut deed: Deed, request: Request, at: Time) -> Result<Outcome, Denial> {
+        self.access.admit(&deed.by, at)?;
+        let replaced = match &request {
+            Request::Rules(Command::Replace(block)) => self.ledger.rule(block.target.trunc()).cloned(),
+            _ => None,
+        };
+        let (outcome, result) = match request {
+            Request::Rules(command) => match self.command(&[command], at) {
+                Outcome::Rules(Ok(rule)) => {
+                    let result = rule.as_ref().map(|rule| format!("{} {}", rule.target(), rule.id()));
+                    deed.subject
+                        .extend(replaced.zip(rule.as_ref()).map(|(old, new)| removals(&old, new, at)));
+                    (Outcome::Rules(Ok(rule)), result)
+                }
+                refused => return Ok(refused),
+            },
+            Request::Reload(draft) => {
+                let fits = self.check_budget(&draft, at);
+                reloaded(fits.and_then(|()| self.registry.reload(*draft, &deed.by.name, at)))
+            }
+            Request::BeginDrain(drain, judged) => {
+                let begun = Outcome::Drained(drain.nodes.keys().cloned().collect(), drain.until);
+                self.drains.begin(drain, judged, at).map(|()| (begun, None))?
+            }
+            Request::EndDrain(target) => {
+                self.drains.end(&target);
+                (Outcome::Nothing, None)
+            }
+            Request::AddToken(token) => self.access.add(*token).map(|()| (Outcome::Nothing, None))?,
+            Request::RevokeToken(name) => self.access.revoke(name).map(|()| (Outcome::Nothing, None))?,
+        };
+        if matches!(outcome, Outcome::Reloaded(_)) && result.is_none() {
+            return Ok(outcome);
+        }
+        deed.subject = match result {
+            Some(result) if deed.subject.is_empty() => result,
+            Some(result) => format!("{result}: {}", deed.subject),
+            None => deed.subject,
+        };
+        self.access.record(deed, at);
+        Ok(outcome)
+    }
+}
+
+/// The orders that a replacement has taken out of a rule, for the audit log.
+fn removals(old: &Rule, new: &Rule, at: Time) -> String {
+    let removed = old.orders.iter().filter(|order| !new.orders.contains(order)).map(|order| {
+        let what = match order.measure {
+            Measure::Match { selector, action } => {
+                words::matches(&[Match { selector, action: action.unwrap_or(old.filter.action) }])
+            }
+            Measure::Step { step, .. } => step.to_string(),
+        };
+        let left = order.until.map(|until| format!(", with {} s left", until.ms_since(at).max(0) / 1000));
+        format!("; removed {what} by {}{}", order.by, left.unwrap_or_default())
+    });
+    removed.collect()
+}
+
+fn files_of(controller: &str) -> Actor {
+    Actor { name: format!("{controller} (files)"), digest: None, key: None }
+}
+
+/// A reload's outcome, and the plan that came of it, if one did.
+fn reloaded(outcome: Result<Reloaded, Rejection>) -> (Outcome, Option<String>) {
+    let plan = outcome.as_ref().ok().filter(|done| done.changed).map(|done| format!("plan {}", done.version));
+    (Outcome::Reloaded(outcome), plan)
+}

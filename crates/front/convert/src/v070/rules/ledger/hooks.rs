@@ -1,0 +1,156 @@
+//! What the ledger keeps for the hooks, beside their events, so that any leader can go on where the last one stopped.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::v070::model::{Lineage, NodeName, Plan, Role, RuleId, Time};
+use crate::v070::rules::{Ledger, Progress};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Hooks {
+    /// The hooks in each controller's files.
+    pub(crate) configured: BTreeMap<NodeName, BTreeSet<String>>,
+    /// Why each failing hook fails.
+    pub(crate) trouble: BTreeMap<String, String>,
+    /// For each hook whose receiver keeps a state, the subjects that it has or may have on.
+    pub(crate) told: BTreeMap<String, BTreeMap<Subject, Told>>,
+    /// Rises whenever a call is put in doubt behind the leader's back, or a rule goes to another incident.
+    pub(crate) doubts: u64,
+    #[serde(default)]
+    pub(crate) setbacks: BTreeMap<String, Setbacks>,
+}
+
+/// What a hook's failed calls mean for later. Each has the time until which it counts, and its cause.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Setbacks {
+    pub(crate) given_up: Option<(Time, String)>,
+    /// The receiver has asked not to be called.
+    pub(crate) deferred: Option<(Time, String)>,
+}
+
+impl Setbacks {
+    pub(crate) fn join(self, other: Self) -> Self {
+        Self { given_up: self.given_up.max(other.given_up), deferred: self.deferred.max(other.deferred) }
+    }
+}
+
+/// What a hook can switch on and off.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Subject {
+    /// A script's ban.
+    Target(IpNet),
+    /// The page for a rule that is in no incident, by its target, id and time of detection.
+    Lone(IpNet, RuleId, Time),
+    /// The page for an incident.
+    Incident(RuleId),
+}
+
+/// A hook's last call for a subject.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Told {
+    /// It was a `ban` or a `trigger`, and not an `unban` or a `resolve`.
+    pub(crate) is_on: bool,
+    pub(crate) called_at: Time,
+    pub(crate) has_ended: bool,
+    /// The rate that a script was given.
+    pub(crate) packets: u64,
+    /// The earlier calls whose ends nobody saw, and when the last of them began.
+    pub(crate) stray: Option<(Strays, Time)>,
+    /// A digest of the rule in the last call that is known to have switched it on.
+    pub(crate) heard: Option<u64>,
+    /// It is kept until the hook has passed this event, or the rule's end would look like that of one unheard of.
+    pub(crate) kept_through: u64,
+}
+
+impl Told {
+    fn is_spent(&self, position: u64) -> bool {
+        !self.is_on && self.has_ended && self.stray.is_none() && self.kept_through <= position
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Strays {
+    Offs,
+    Ons,
+    Both,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum HookNews {
+    Configured(NodeName, BTreeSet<String>),
+    Trouble(BTreeMap<String, String>),
+    /// A hook's calls are about to begin.
+    Calls(String, Vec<(Subject, Told)>),
+    /// They have ended, perhaps on a controller that no longer leads.
+    Ends(String, Vec<(Subject, Told)>),
+    Setbacks(String, Setbacks),
+}
+
+impl Ledger {
+    /// After a restore, hooks have had events and calls that the ledger lacks. So the sequence gets a gap, and goes on with
+    /// numbers that none of those had, and each call on record is made again.
+    pub(super) fn restore_hooks(&mut self, at: Time) {
+        self.journal.sequence = Lineage::first_number(self.journal.sequence, at) - 1;
+        self.tail
+            .hooks
+            .told
+            .values_mut()
+            .flat_map(BTreeMap::values_mut)
+            .for_each(|told| told.has_ended = false);
+    }
+
+    pub(super) fn delivered(&mut self, news: &Progress) {
+        let before = self.journal.progress.clone();
+        self.journal.delivered(news);
+        for (hook, told) in &mut self.tail.hooks.told {
+            let position = self.journal.progress.of(hook);
+            if position != before.of(hook)
+                && matches!(told.last_key_value(), Some((Subject::Lone(..) | Subject::Incident(_), _)))
+            {
+                told.retain(|_, call| !call.is_spent(position));
+            }
+        }
+    }
+
+    pub(super) fn hooked(&mut self, news: &HookNews, plan: &Plan) {
+        let hooks = &mut self.tail.hooks;
+        match news {
+            HookNews::Configured(controller, names) => {
+                hooks.configured.insert(controller.clone(), names.clone());
+                // A hook that every controller has dropped loses its place, so one that is put back starts afresh.
+                let each =
+                    || plan.with_role(Role::Controller).map(|member| hooks.configured.get(&member.name));
+                let may_be_configured =
+                    |hook: &String| each().any(|names| names.is_none_or(|names| names.contains(hook)));
+                self.journal.progress.hooks.retain(|hook, _| may_be_configured(hook));
+                hooks.setbacks.retain(|hook, _| may_be_configured(hook));
+            }
+            HookNews::Setbacks(hook, new) => {
+                let known = hooks.setbacks.remove(hook).unwrap_or_default();
+                hooks.setbacks.insert(hook.clone(), known.join(new.clone()));
+            }
+            HookNews::Trouble(trouble) => hooks.trouble.clone_from(trouble),
+            HookNews::Calls(hook, calls) => {
+                hooks.told.entry(hook.clone()).or_default().extend(calls.iter().cloned())
+            }
+            HookNews::Ends(hook, ends) => {
+                let (told, position) =
+                    (hooks.told.entry(hook.clone()).or_default(), self.journal.progress.of(hook));
+                for (subject, end) in ends {
+                    let last = told.entry(subject.clone()).or_insert(Told { is_on: false, ..*end });
+                    if last.is_on != end.is_on {
+                        // It has overtaken the opposite call.
+                        (last.has_ended, hooks.doubts) = (false, hooks.doubts + 1);
+                    } else if last.called_at == end.called_at {
+                        *last = *end;
+                    }
+                    if last.is_spent(position) {
+                        told.remove(subject);
+                    }
+                }
+            }
+        }
+    }
+}

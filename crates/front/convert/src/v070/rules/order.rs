@@ -1,0 +1,113 @@
+//! What operators have asked of a target's rule. Each order keeps its own action and its own end.
+
+use serde::{Deserialize, Serialize};
+
+use crate::v070::model::{
+    Action, ClassSet, Manual, ManualMatch, Match, Mitigation, Row, Selector, Threshold, Time,
+};
+use crate::v070::rules::Refusal;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Measure {
+    /// With no action, it follows the customer's row.
+    Match { selector: Selector, action: Option<Action> },
+    /// A diversion or a blackhole of the whole target. One that an admin has forced needs no consent of the row's.
+    Step { step: Mitigation, is_forced: bool },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Order {
+    pub(crate) measure: Measure,
+    pub(crate) by: String,
+    /// `None` in an order from 0.6.0 or before, whose rule kept only the latest.
+    #[serde(default)]
+    pub(crate) comment: Option<String>,
+    /// The version of the rule set in which it was given.
+    pub(crate) since: u64,
+    pub(crate) until: Option<Time>,
+    /// As in `ManualMatch`.
+    #[serde(default)]
+    pub(crate) ending_from: Option<u64>,
+}
+
+impl Measure {
+    fn as_match(self, by_row: Action) -> Option<Match> {
+        let Self::Match { selector, action } = self else { return None };
+        Some(Match { selector, action: action.unwrap_or(by_row) })
+    }
+
+    /// Whether it gives way to a diversion, under which `other` would still drop.
+    pub(crate) fn would_redirect(self, other: Self) -> bool {
+        matches!(
+            (self, other),
+            (Self::Match { action: None, .. }, Self::Match { action: Some(Action::Drop), .. })
+        )
+    }
+
+    pub(crate) fn step(self) -> Mitigation {
+        if let Self::Step { step, .. } = self { step } else { Mitigation::Filter }
+    }
+
+    pub(crate) fn is_accepted_by(self, row: &Row) -> bool {
+        matches!(self, Self::Step { is_forced: true, .. })
+            || row.escalation.threshold(self.step()) != Threshold::Never
+    }
+}
+
+impl Order {
+    /// Whether `other` adds nothing to it, at any time, in a row with this action.
+    pub(crate) fn holds(&self, other: &Self, by_row: Action) -> bool {
+        let outlasts = self.until.is_none_or(|own| other.until.is_some_and(|theirs| theirs <= own));
+        outlasts
+            && match self.measure.as_match(by_row).zip(other.measure.as_match(by_row)) {
+                Some((own, theirs)) => own.holds(theirs),
+                None => self.measure == other.measure,
+            }
+    }
+
+    /// The same whatever the row's action becomes.
+    pub(crate) fn always_holds(&self, other: &Self) -> bool {
+        [Action::Drop, Action::RateLimit { bps: u64::MAX }]
+            .into_iter()
+            .all(|by_row| self.holds(other, by_row))
+    }
+
+    /// Some orders as edges take them. An edge that has no blackhole routes drops everything in their place.
+    pub(crate) fn at_edges(orders: &[Self]) -> Option<Manual> {
+        let matches = orders.iter().flat_map(|&Order { measure, since, ending_from, .. }| {
+            let (own, classes) = match measure {
+                Measure::Match { selector, action } => (Some((selector, action)), ClassSet::NONE),
+                Measure::Step { step: Mitigation::Blackhole, .. } => (None, ClassSet::ALL),
+                Measure::Step { .. } => (None, ClassSet::NONE),
+            };
+            let whole = Selector::for_classes(classes).map(|selector| (selector, Some(Action::Drop)));
+            own.into_iter().chain(whole).map(move |(selector, action)| ManualMatch {
+                selector,
+                action,
+                since,
+                ending_from,
+            })
+        });
+        let forced = orders.iter().filter(|it| matches!(it.measure, Measure::Step { is_forced: true, .. }));
+        (!orders.is_empty()).then(|| Manual { matches: matches.collect(), step: step(forced) })
+    }
+}
+
+/// Refuses a match that is not among the orders, unless one of them does just what it asks for.
+pub(crate) fn outweighed(measure: Measure, orders: &[Order], by_row: Action) -> Option<Refusal> {
+    let asked = measure.as_match(by_row)?;
+    let all = orders.iter().filter_map(|order| Some((order.measure.as_match(by_row)?, &order.by)));
+    let mut holding = all.filter(|(given, _)| given.holds(asked));
+    let is_met = holding.clone().any(|(given, _)| given.action == asked.action);
+    let (_, by) = holding.next().filter(|_| !is_met)?;
+    Some(Refusal::Outweighed { selector: asked.selector.to_string(), by: by.clone() })
+}
+
+/// The strongest step that some orders ask for.
+pub(crate) fn step<'a>(orders: impl IntoIterator<Item = &'a Order>) -> Mitigation {
+    orders
+        .into_iter()
+        .map(|order| order.measure.step())
+        .max_by_key(|step| step.strength())
+        .unwrap_or_default()
+}
