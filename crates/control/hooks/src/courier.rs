@@ -24,6 +24,8 @@ const READ_EDGES_EVERY: Duration = Duration::from_secs(1);
 const COMMIT_EVERY: Duration = Duration::from_millis(250);
 /// A call that is given up counts as trouble for this long.
 const GIVEN_UP_MS: i64 = 600_000;
+/// A hook is behind while one of its calls has been due for this long.
+const BEHIND_MS: i64 = 5000;
 
 pub(crate) struct Courier {
     name: String,
@@ -43,6 +45,9 @@ struct Trouble {
     /// This process's own, whether or not the ledger has them.
     setbacks: Setbacks,
     passed_over: Option<String>,
+    /// How many pages or bans wait their turn.
+    waiting: usize,
+    is_behind: bool,
 }
 
 pub(crate) async fn run(controller: Handle, couriers: Vec<Arc<Courier>>) {
@@ -64,8 +69,8 @@ fn news(ledger: &Ledger, controller: &Handle, couriers: &[Arc<Courier>]) -> Vec<
     let (mut hooks, mut trouble) = (BTreeMap::new(), BTreeMap::new());
     for courier in couriers {
         let position = courier.position(ledger);
-        // A page or a ban that fails stands for events that the hook's place has passed.
-        let owed = usize::from(courier.failing(ledger).is_some());
+        // A page or a ban that waits or fails stands for events that the hook's place has passed.
+        let owed = usize::from(courier.failing(ledger).is_some()).max(courier.lock().waiting);
         courier.metrics.backlog.set(ledger.count_events_after(position).max(owed) as i64);
         hooks.insert(courier.name.clone(), position);
         trouble.extend(courier.trouble(ledger).map(|why| (courier.name.clone(), why)));
@@ -191,6 +196,7 @@ impl Courier {
         self.failing(ledger)
             .or_else(|| self.lock().passed_over.clone())
             .or_else(|| self.lasting(self.setbacks(ledger).given_up))
+            .or_else(|| self.lock().is_behind.then(|| "it is behind, so its calls wait their turn".into()))
     }
 
     fn lock(&self) -> MutexGuard<'_, Trouble> {
@@ -211,11 +217,11 @@ impl Courier {
                 if self.handle_outcome(outcome, &mut pace) {
                     done.extend(calls);
                 } else {
-                    calls.iter().for_each(|call| reconciler.handle_settled(call, controller.now()));
+                    calls.iter().for_each(|call| reconciler.handle_settled(call));
                 }
             }
             if self.record_ends(&done, &mut reconciler, &controller).await {
-                done.drain(..).for_each(|call| reconciler.handle_settled(&call, controller.now()));
+                done.drain(..).for_each(|call| reconciler.handle_settled(&call));
             }
             self.note_progress(&mut reconciler, &controller);
             if reconciler.pages() && edges_read_at.elapsed() >= READ_EDGES_EVERY {
@@ -306,6 +312,8 @@ impl Courier {
 
     fn note_progress(&self, reconciler: &mut Reconciler, controller: &Handle) {
         self.place.fetch_max(reconciler.place(), Ordering::Relaxed);
+        self.lock().waiting = reconciler.queue().len();
+        self.lock().is_behind = reconciler.queue().longest_wait_ms(controller.now()) >= BEHIND_MS;
         if let lost @ 1.. = reconciler.poll_lost() {
             self.metrics.lost.inc_by(lost);
             tracing::error!(hook = self.name, lost, "a hook is so far behind that it has missed events");

@@ -17,6 +17,7 @@ mod message;
 mod metrics;
 mod notice;
 mod pace;
+mod queue;
 mod reconciler;
 mod script;
 mod webhook;

@@ -27,7 +27,11 @@ impl Families {
         let all = Self::default();
         monitor.register("hook_attempts", "Calls of a hook, by outcome", all.attempts.clone());
         monitor.register("hook_lost_events", "Events dropped before a hook took them", all.lost.clone());
-        monitor.register("hook_backlog", "Events that a hook has yet to take", all.backlog.clone());
+        monitor.register(
+            "hook_backlog",
+            "Events, pages or bans that a hook has yet to take",
+            all.backlog.clone(),
+        );
         all
     }
 

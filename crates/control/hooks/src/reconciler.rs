@@ -14,9 +14,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use floodwall_model::{Mitigation, Time};
 use floodwall_rules::{Event, EventKind, Ledger, Rule, Strays, Subject, Told};
+use indexmap::IndexSet;
 
 use crate::INSTALLED_WITHIN_MS;
 use crate::bans::Bans;
+use crate::queue::{Queue, Severity};
 
 /// A script's calls run one after another, unless one has waited this long. Then all that are due begin.
 const PROMPT_MS: i64 = 1000;
@@ -95,9 +97,10 @@ pub(crate) struct Reconciler {
     lost: u64,
     /// The ledger's last event and its count of doubts when the subjects were last listed.
     followed: Option<(u64, u64)>,
-    /// The subjects that may need a call, each with when it came up, the earliest first.
-    queue: VecDeque<(Subject, Time)>,
-    queued: BTreeSet<Subject>,
+    /// The subjects that may have come to need a call since the last poll, the earliest first.
+    come_up: IndexSet<Subject>,
+    /// Those for which a call was due when they last came up.
+    queue: Queue,
     /// The subjects that may come to need one without an event.
     watched: BTreeSet<Subject>,
     /// Rules that the receiver has yet to hear of, even if they have ended.
@@ -113,7 +116,7 @@ pub(crate) struct Reconciler {
 
 impl Reconciler {
     pub(crate) fn new(hook: &str, style: Style) -> Self {
-        let (place, ahead, lost, followed, queue, queued, watched, unheard, running, is_telling) =
+        let (place, ahead, lost, followed, come_up, queue, watched, unheard, running, is_telling) =
             Default::default();
         Self {
             hook: hook.into(),
@@ -122,8 +125,8 @@ impl Reconciler {
             ahead,
             lost,
             followed,
+            come_up,
             queue,
-            queued,
             watched,
             unheard,
             running,
@@ -135,6 +138,10 @@ impl Reconciler {
 
     pub(crate) fn place(&self) -> u64 {
         self.place
+    }
+
+    pub(crate) fn queue(&self) -> &Queue {
+        &self.queue
     }
 
     /// How many more events it has passed over, since the ledger no longer had them.
@@ -182,12 +189,12 @@ impl Reconciler {
             Style::Events(most) => return Vec::from_iter(self.next_events(most, ledger, now)),
             Style::Incidents => {
                 self.follow(ledger, now);
-                self.find_unheard_incident(ledger, now);
+                self.find_unheard_incident(ledger);
             }
             Style::Chat(_) if self.is_telling || !self.running.is_empty() => return Vec::new(),
             Style::Chat(most) => {
                 self.follow(ledger, now);
-                self.find_unheard_incident(ledger, now);
+                self.find_unheard_incident(ledger);
                 if let Some(call) = self.next_events(most, ledger, now) {
                     return vec![call];
                 }
@@ -198,6 +205,7 @@ impl Reconciler {
                 self.place = ledger.last_event();
             }
         }
+        self.triage(ledger, now);
         self.next_switches(ledger, now)
     }
 
@@ -222,6 +230,7 @@ impl Reconciler {
         match call {
             Call::Switch(Switch { subject, record, .. }) => {
                 self.unheard.remove(subject);
+                self.queue.remove(subject);
                 self.running.insert(subject.clone(), *record);
             }
             _ => self.is_telling = true,
@@ -245,11 +254,11 @@ impl Reconciler {
     }
 
     /// A call has failed, or the ledger has all that it should have of it.
-    pub(crate) fn handle_settled(&mut self, call: &Call, now: Time) {
+    pub(crate) fn handle_settled(&mut self, call: &Call) {
         match call {
             Call::Switch(switch) if self.running.get(&switch.subject) == Some(&switch.record) => {
                 self.running.remove(&switch.subject);
-                self.enqueue([switch.subject.clone()], now);
+                self.come_up.insert(switch.subject.clone());
             }
             _ => self.is_telling = false,
         }
@@ -258,6 +267,7 @@ impl Reconciler {
     /// Another leader may change the record.
     pub(crate) fn handle_deposed(&mut self) {
         self.followed = None;
+        self.queue = Queue::default();
         self.ahead.clear();
         self.unheard.clear();
     }
@@ -301,7 +311,7 @@ impl Reconciler {
     }
 
     /// Goes on to the next end of a rule or alert that never had its page, or to the next event that must be told.
-    fn find_unheard_incident(&mut self, ledger: &Ledger, now: Time) {
+    fn find_unheard_incident(&mut self, ledger: &Ledger) {
         self.unheard.clear();
         for _ in 0..READ_AHEAD {
             if let Some((through, is_restore)) = self.read_ahead(ledger) {
@@ -322,7 +332,8 @@ impl Reconciler {
                 && self.told(&subject, ledger).is_none_or(|told| told.heard.is_none())
             {
                 self.unheard.insert(subject.clone(), rule);
-                return self.enqueue([subject], now);
+                self.come_up.insert(subject);
+                return;
             }
             self.place = sequence;
         }
@@ -359,33 +370,38 @@ impl Reconciler {
         }
         let given_up = self.running.extract_if(.., |_, call| now.ms_since(call.called_at) >= LONGEST_MS);
         subjects.extend(given_up.map(|(subject, _)| subject).chain(std::mem::take(&mut self.watched)));
-        self.enqueue(subjects, now);
+        self.come_up.extend(subjects);
     }
 
-    fn enqueue(&mut self, subjects: impl IntoIterator<Item = Subject>, now: Time) {
-        let new = subjects.into_iter().filter(|subject| self.queued.insert(subject.clone()));
-        self.queue.extend(new.map(|subject| (subject, now)));
+    /// Gives each subject that has come up its place in the queue, if a call is due for it.
+    fn triage(&mut self, ledger: &Ledger, now: Time) {
+        for subject in std::mem::take(&mut self.come_up) {
+            let Some(Switch { rule, .. }) = self.switch(&subject, ledger, now) else {
+                self.queue.remove(&subject);
+                continue;
+            };
+            // A script's bans keep their order.
+            let severity = (rule.filter(|rule| self.pages() && rule.ending.is_none()))
+                .map(|rule| Severity::of(&rule, self.overdue(&subject, ledger, now).is_some()));
+            self.queue.put(subject, severity, now);
+        }
     }
 
     fn next_switches(&mut self, ledger: &Ledger, now: Time) -> Vec<Call> {
         let is_slow = self.running.values().any(|call| now.ms_since(call.called_at) >= PROMPT_MS);
+        let most = match self.style {
+            Style::Bans(_) if is_slow || self.queue.longest_wait_ms(now) >= PROMPT_MS => MOST_RUNNING,
+            Style::Chat(most) => most,
+            _ => 1,
+        };
         let mut calls = Vec::new();
-        while let Some((subject, _)) = self.queue.get(calls.len()).cloned() {
-            let Some(switch) = self.switch(&subject, ledger, now) else {
-                self.queue.remove(calls.len());
-                self.queued.remove(&subject);
-                continue;
-            };
-            let is_late = is_slow || now.ms_since(self.queue[0].1) >= PROMPT_MS;
-            let most = match self.style {
-                Style::Bans(_) if is_late => MOST_RUNNING,
-                Style::Chat(most) => most,
-                _ => 1,
-            };
-            if calls.len() + self.running.len() >= most {
-                break;
+        while calls.len() + self.running.len() < most
+            && let Some(subject) = self.queue.get(calls.len()).cloned()
+        {
+            match self.switch(&subject, ledger, now) {
+                Some(switch) => calls.push(Call::Switch(switch)),
+                None => _ = self.queue.remove(&subject),
             }
-            calls.push(Call::Switch(switch));
         }
         calls
     }
@@ -530,7 +546,7 @@ fn harm(rule: &Rule) -> u64 {
 
 /// Changes with what a page says of its rule.
 fn print(rule: &Rule) -> u64 {
-    let said = postcard::to_stdvec(&(&rule.filter, &rule.origin, rule.is_lifted()));
+    let said = postcard::to_stdvec(&(&rule.filter, &rule.origin, &rule.customer, rule.is_lifted()));
     xxhash_rust::xxh3::xxh3_64_with_seed(
         &said.expect("a rule has a postcard form"),
         rule.dropped_by().is_some().into(),

@@ -122,7 +122,7 @@ impl Rig {
                 self.apply(Command::Hooked(HookNews::Ends("script".into(), ends)));
             }
             if do_end {
-                self.reconciler.handle_settled(call, self.now);
+                self.reconciler.handle_settled(call);
             }
         }
         calls

@@ -37,7 +37,7 @@ impl Setbacks {
 }
 
 /// What a hook can switch on and off.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Subject {
     /// A script's ban.
     Target(IpNet),
