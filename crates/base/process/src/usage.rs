@@ -6,14 +6,17 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
-use prometheus_client::metrics::gauge::ConstGauge;
-use prometheus_client::metrics::info::Info;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use rustix::time::{ClockId, clock_gettime};
 
 use floodwall_node::Monitor;
 
 pub(crate) fn register(monitor: &Monitor) {
-    monitor.register("build", "The program's version", Info::new([("version", env!("CARGO_PKG_VERSION"))]));
+    // Parsers of Prometheus's older text format refuse a whole page that has the type `info`.
+    let build = Family::<_, Gauge>::default();
+    build.get_or_create(&[("version", env!("CARGO_PKG_VERSION"))]).set(1);
+    monitor.register("build_info", "The program's version", build);
     monitor.register_collector(Box::new(Usage));
 }
 
