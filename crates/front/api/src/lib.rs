@@ -7,6 +7,7 @@ pub mod advice;
 mod auth;
 mod cache;
 mod confine;
+mod document;
 mod error;
 mod memory;
 mod metrics;
@@ -30,8 +31,7 @@ use floodwall_controller::Handle;
 use floodwall_model::Plan;
 use floodwall_node::Monitor;
 use floodwall_node::http::Scrapers;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::{OpenApi, PartialSchema};
+use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 
 pub use self::error::{Error, Failure};
@@ -55,14 +55,6 @@ pub struct Api {
     history_lane: memory::Lane,
 }
 
-#[derive(OpenApi)]
-#[openapi(
-    info(title = "floodwall", description = "Times are Unix milliseconds, and epochs are Unix seconds."),
-    components(schemas(Failure)),
-    security(("token" = []))
-)]
-struct Document;
-
 impl Api {
     pub fn new(controller: Handle, attacks: Arc<floodwall_attacks::Attacks>, config: Config) -> Self {
         Self {
@@ -85,12 +77,10 @@ impl Api {
 
     /// Everything under `/api/v1`. Only the OpenAPI document needs no token.
     pub fn router(self, monitor: &Monitor) -> Router {
-        let (routes, mut document) =
-            OpenApiRouter::with_openapi(Document::openapi()).nest("/api/v1", routes::all()).split_for_parts();
-        let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-        document.components.get_or_insert_default().add_security_scheme("token", bearer);
-        describe_failures(&mut document);
-        let document = Arc::new(serde_json::json!(document));
+        let (routes, document) = OpenApiRouter::with_openapi(document::Head::openapi())
+            .nest("/api/v1", routes::all())
+            .split_for_parts();
+        let document = Arc::new(serde_json::json!(document::complete(document)));
         // A request meets these layers from the last to the first.
         routes
             .route_layer(middleware::from_fn(once::identify))
@@ -110,22 +100,5 @@ impl Api {
     fn plan(&self) -> Result<Arc<Plan>, Error> {
         let plans = self.controller.plans().ok_or_else(Error::catching_up)?;
         Ok(plans.at(self.controller.now().epoch()).clone())
-    }
-}
-
-/// Every operation fails in the same form.
-fn describe_failures(document: &mut utoipa::openapi::OpenApi) {
-    let failure = utoipa::openapi::ResponseBuilder::new()
-        .description(
-            "400 malformed, 401 or 403 wrong token, 404 no such thing, 409 out of date, 422 refused, 503 no right answer now",
-        )
-        .content("application/json", utoipa::openapi::Content::new(Some(Failure::schema())))
-        .build();
-    for path in document.paths.paths.values_mut() {
-        for operation in
-            [&mut path.get, &mut path.post, &mut path.put, &mut path.delete].into_iter().flatten()
-        {
-            operation.responses.responses.insert("default".into(), failure.clone().into());
-        }
     }
 }

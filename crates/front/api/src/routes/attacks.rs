@@ -213,7 +213,8 @@ pub(super) struct SearchQuery {
 }
 
 /// Searches the rules and alerts, present and past, for as long as minutes are kept.
-#[utoipa::path(get, path = "/attacks", tag = "attacks", params(SearchQuery), responses((status = OK, body = Attacks)))]
+#[utoipa::path(get, path = "/attacks", tag = "attacks", operation_id = "attacks",
+    params(SearchQuery), responses((status = OK, body = Attacks)))]
 pub(super) async fn search(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
@@ -376,7 +377,8 @@ pub(super) async fn must_find(
 }
 
 /// One attack's curve by the second, its totals, its vectors and its edges.
-#[utoipa::path(get, path = "/attacks/{id}", tag = "attacks", params(("id" = String, Path), CurveQuery),
+#[utoipa::path(get, path = "/attacks/{id}", tag = "attacks", operation_id = "attack",
+    params(("id" = String, Path), CurveQuery),
     responses((status = OK, body = Record)))]
 pub(super) async fn show(
     State(api): State<Api>,

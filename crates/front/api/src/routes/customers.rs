@@ -158,7 +158,8 @@ fn network_begun(text: &str) -> Option<IpNet> {
 }
 
 /// Searches the customer file. The best match comes first: the owner of an address, or the exact name.
-#[utoipa::path(get, path = "/customers", tag = "customers", params(SearchQuery),
+#[utoipa::path(get, path = "/customers", tag = "customers", operation_id = "customers",
+    params(SearchQuery),
     responses((status = OK, body = Prefixes)))]
 pub(super) async fn search(
     State(api): State<Api>,

@@ -20,7 +20,7 @@ pub struct NewRule {
     pub target: String,
     /// Each is an object as in a rule's `matches`, or a text such as `udp src-port 53 length 1024-1535`. They drop, unless
     /// they or the request have a rate limit.
-    #[schema(value_type = Option<Vec<Object>>)]
+    #[schema(value_type = Option<Vec<crate::schema::MatchOrText>>)]
     pub matches: Option<Vec<Value>>,
     /// Protocols to match whole. By default the row's action applies to them.
     #[schema(value_type = Option<Vec<String>>)]

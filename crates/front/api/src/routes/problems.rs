@@ -30,7 +30,8 @@ pub struct Problem {
 }
 
 /// Everything that needs attention, as this controller sees it. It needs no leader.
-#[utoipa::path(get, path = "/problems", tag = "cluster", responses((status = OK, body = Problems)))]
+#[utoipa::path(get, path = "/problems", tag = "cluster", operation_id = "problems",
+    responses((status = OK, body = Problems)))]
 pub(super) async fn list(State(api): State<Api>) -> Json<Problems> {
     Json(Problems { problems: now(&api).await, notes: notes(&api).await })
 }

@@ -45,7 +45,7 @@ pub struct Rule {
     /// The whole filter. A packet is hit if it meets every field of any match: `protocol`, `src`, `src_port`, `dst_port`,
     /// `length`, `tcp_flags` and `fragment`. A match drops, unless it has `rate_limit_bps`.
     #[serde(default)]
-    #[schema(value_type = Vec<Object>)]
+    #[schema(value_type = Vec<schema::Match>)]
     pub matches: Vec<JsonMatch>,
     /// The same in one line.
     #[serde(default)]

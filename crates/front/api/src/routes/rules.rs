@@ -106,7 +106,8 @@ pub(super) async fn in_force(api: &Api) -> Result<InForce, Error> {
 }
 
 /// The rules in force.
-#[utoipa::path(get, path = "/rules", tag = "rules", params(Filters), responses((status = OK, body = Rules)))]
+#[utoipa::path(get, path = "/rules", tag = "rules", operation_id = "rules",
+    params(Filters), responses((status = OK, body = Rules)))]
 pub(super) async fn list(
     State(api): State<Api>,
     Query(filters): Query<Filters>,
@@ -217,7 +218,8 @@ async fn story(api: &Api, id: &str) -> Result<Option<Story>, Error> {
 }
 
 /// One rule or alert, present or past, with its timeline, its evidence and its state at each edge.
-#[utoipa::path(get, path = "/rules/{id}", tag = "rules", params(("id" = String, Path)),
+#[utoipa::path(get, path = "/rules/{id}", tag = "rules", operation_id = "rule",
+    params(("id" = String, Path)),
     responses((status = OK, body = Story)))]
 pub(super) async fn show(State(api): State<Api>, Path(id): Path<String>) -> Result<Json<Story>, Error> {
     let in_ledger = match story(&api, &id).await? {

@@ -99,7 +99,7 @@ pub struct Finding {
     /// The most that it had. Null if that is not known.
     #[schema(value_type = Option<schema::Volume>)]
     pub peak_at_most: Option<Volume>,
-    #[schema(value_type = Object)]
+    #[schema(value_type = crate::schema::Limit)]
     pub limit: Limit,
     /// Why it would only raise an alert. Null if it would be blocked.
     pub alert: Option<String>,

@@ -101,9 +101,9 @@ pub struct Proposal {
     pub peak: Volume,
     #[schema(value_type = schema::Volume)]
     pub sustained: Volume,
-    #[schema(value_type = Object)]
+    #[schema(value_type = crate::schema::Limit)]
     pub limit: Limit,
-    #[schema(value_type = Object)]
+    #[schema(value_type = crate::schema::Limit)]
     pub proposed: Limit,
 }
 

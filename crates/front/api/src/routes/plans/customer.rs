@@ -32,7 +32,8 @@ fn unknown(name: &str) -> Error {
 }
 
 /// A customer's rows as the customer file has them. The answer can be edited and put back.
-#[utoipa::path(get, path = "/customers/{name}", tag = "customers", params(("name" = String, Path)),
+#[utoipa::path(get, path = "/customers/{name}", tag = "customers", operation_id = "customer",
+    params(("name" = String, Path)),
     responses((status = OK, body = Customer)))]
 pub(in crate::routes) async fn show(
     State(api): State<Api>,

@@ -82,7 +82,8 @@ impl From<&Revision> for PlanRecord {
 }
 
 /// The newest plan, and the record of those before it.
-#[utoipa::path(get, path = "/plans", tag = "plans", responses((status = OK, body = Plans)))]
+#[utoipa::path(get, path = "/plans", tag = "plans", operation_id = "plans",
+    responses((status = OK, body = Plans)))]
 pub(super) async fn list(
     State(api): State<Api>,
     Extension(privilege): Extension<Privilege>,
@@ -123,7 +124,8 @@ pub struct PlanFiles {
 }
 
 /// A plan's files, as they were written.
-#[utoipa::path(get, path = "/plans/{version}", tag = "plans", responses((status = OK, body = PlanFiles)),
+#[utoipa::path(get, path = "/plans/{version}", tag = "plans", operation_id = "plan",
+    responses((status = OK, body = PlanFiles)),
     params(("version" = String, Path, description = "A number, or `current`")))]
 pub(super) async fn show(
     State(api): State<Api>,
