@@ -9,6 +9,8 @@ With --control the same requests are made with no key, and none is repeated.
 import importlib
 import inspect
 import pkgutil
+import shutil
+import tempfile
 
 from edges_rig import *
 

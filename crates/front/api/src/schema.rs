@@ -1,6 +1,6 @@
 //! How the shared vocabulary's types look in JSON, for the OpenAPI document.
 
-use utoipa::openapi::schema::{ObjectBuilder, OneOfBuilder, Schema, Type};
+use utoipa::openapi::schema::{ArrayBuilder, ObjectBuilder, OneOfBuilder, Schema, Type};
 use utoipa::openapi::{Ref, RefOr};
 use utoipa::{PartialSchema, ToSchema};
 
@@ -86,6 +86,18 @@ impl ToSchema for MatchOrText {}
 impl PartialSchema for MatchOrText {
     fn schema() -> RefOr<Schema> {
         OneOfBuilder::new().item(Ref::from_schema_name(Match::name())).item(String::schema()).into()
+    }
+}
+
+/// A pair. A tuple's own schema has `"items": false`, which generators of clients refuse.
+pub(crate) enum SecondAndVolume {}
+
+impl ToSchema for SecondAndVolume {}
+
+impl PartialSchema for SecondAndVolume {
+    fn schema() -> RefOr<Schema> {
+        let either = OneOfBuilder::new().item(i64::schema()).item(Ref::from_schema_name(Volume::name()));
+        ArrayBuilder::new().items(either).min_items(Some(2)).max_items(Some(2)).into()
     }
 }
 

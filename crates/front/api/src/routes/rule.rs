@@ -394,7 +394,7 @@ pub struct Story {
     #[schema(value_type = Vec<Object>)]
     pub edges: Vec<EdgeView>,
     /// Pairs of a second and what the edges dropped in it, over the last two minutes.
-    #[schema(value_type = Vec<(i64, schema::Volume)>)]
+    #[schema(value_type = Vec<schema::SecondAndVolume>)]
     pub drops: Vec<(Epoch, Volume)>,
     /// The proving second's traffic, by signature or plain protocol.
     pub classes: Vec<Share>,
