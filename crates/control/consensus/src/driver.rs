@@ -24,6 +24,7 @@ use crate::machine::{Applier, Snapshot};
 use crate::network::Network;
 use crate::rejoin::{Account, Admission, AdmissionSource, Rejoin, wait_before_asking_a_leader};
 use crate::store::Writer;
+use crate::transfer::Progress;
 use crate::types::{self, Entry, LeaderId, LogId, Types, Vote, position};
 use crate::{Charter, Consensus, Leadership, Machine, campaigns, witness};
 
@@ -351,9 +352,17 @@ impl<M: Machine> Consensus<M> {
                 seat.raft.pre_vote(request).await.ok().map(Response::Voted)
             }
             (Request::Vote(request), Some(seat)) => seat.raft.vote(request).await.ok().map(Response::Voted),
-            (Request::Snapshot(vote, meta, snapshot), Some(seat)) => {
-                let installed = seat.raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await;
-                installed.ok().map(|response| Response::Installed(response.vote))
+            (Request::Snapshot(vote, meta, piece), Some(seat)) => {
+                let progress = self.0.assembly.lock().await.handle_piece(vote, &meta, piece);
+                match progress {
+                    Progress::Kept => Some(Response::Kept),
+                    Progress::Refused => None,
+                    Progress::Whole(snapshot) => {
+                        let installed =
+                            seat.raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await;
+                        installed.ok().map(|response| Response::Installed(response.vote))
+                    }
+                }
             }
             (Request::CanWrite, Some(seat)) => Some(Response::Able(self.can_write(&seat.charter))),
             (Request::CanSucceed, Some(seat)) => {

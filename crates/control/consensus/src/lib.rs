@@ -22,6 +22,7 @@ mod outlook;
 mod rejoin;
 mod store;
 mod succession;
+mod transfer;
 mod turns;
 mod types;
 mod witness;

@@ -12,6 +12,7 @@ use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, V
 use serde::{Deserialize, Serialize};
 
 use crate::rejoin::Account;
+use crate::transfer::Piece;
 use crate::types::{LogId, SnapshotMeta, Types, Vote, encode};
 use crate::{Calls, Charter};
 
@@ -31,7 +32,7 @@ pub(crate) enum Request {
     Append(AppendEntriesRequest<Types>),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
-    Snapshot(Vote, SnapshotMeta, Bytes),
+    Snapshot(Vote, SnapshotMeta, Piece),
     /// To the leader: commit this command.
     Propose(Bytes),
     /// To the leader: confirm with a majority that you still lead.
@@ -57,6 +58,8 @@ pub(crate) enum Response {
     Conflict(LogId, Option<Vec<LogId>>),
     Outvoted(Vote),
     Voted(VoteResponse<Types>),
+    /// A snapshot's piece that is not its last.
+    Kept,
     Installed(Vote),
     Committed(Bytes),
     /// Everything that was committed before the request is at or below `index`.
@@ -85,7 +88,7 @@ impl Link {
     pub(crate) async fn call(&self, to: &NodeName, request: Request, timeout: Duration) -> Option<Response> {
         let bytes = match &request {
             Request::Append(append) => append.entries.iter().map(crate::store::command_bytes).sum(),
-            Request::Snapshot(_, _, bytes) | Request::Propose(bytes) => bytes.len(),
+            Request::Snapshot(_, _, Piece { bytes, .. }) | Request::Propose(bytes) => bytes.len(),
             _ => 0,
         };
         let timeout = timeout + Duration::from_secs((bytes / SLOWEST_BYTES_A_SECOND) as u64);

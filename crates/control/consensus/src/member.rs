@@ -22,6 +22,7 @@ use crate::link::{Link, Packet, Request, Response};
 use crate::outlook::Outlook;
 use crate::rejoin::{Account, AdmissionSource};
 use crate::store::{Store, command_bytes};
+use crate::transfer::Assembly;
 use crate::types::{LEADER_SILENCE, LeaderId, Runtime, encode};
 use crate::{Calls, Charter, Machine, Trouble};
 
@@ -73,6 +74,7 @@ pub(crate) struct Shared<M: Machine> {
     pub(crate) disk: Disk,
     pub(crate) link: Arc<Link>,
     pub(crate) store: Store,
+    pub(crate) assembly: Mutex<Assembly>,
     /// The charter that this member's files propose.
     pub(crate) proposed: Charter,
     pub(crate) state: watch::Sender<M>,
@@ -120,6 +122,7 @@ impl<M: Machine> Consensus<M> {
             disk: env.disk.clone(),
             link: Arc::new(link),
             store,
+            assembly: Mutex::default(),
             proposed,
             state: watch::Sender::default(),
             standing: watch::Sender::default(),

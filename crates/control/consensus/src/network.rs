@@ -20,9 +20,11 @@ use crate::Charter;
 use crate::link::{Link, Request, Response};
 use crate::machine::Snapshot;
 use crate::rejoin::CAMPAIGN;
+use crate::transfer::pieces;
 use crate::types::{Types, Vote};
 
 const APPEND_TIMEOUT: Duration = Duration::from_secs(2);
+/// For each piece.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
@@ -136,14 +138,21 @@ impl RaftNetworkV2<Types> for Client {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let request = Request::Snapshot(vote, snapshot.meta, snapshot.snapshot);
+        let send = async {
+            for piece in pieces(snapshot.snapshot) {
+                match self.call(Request::Snapshot(vote, snapshot.meta.clone(), piece), SNAPSHOT_TIMEOUT).await
+                {
+                    Some(Response::Kept) => {}
+                    Some(Response::Installed(vote)) => return Ok(SnapshotResponse { vote }),
+                    _ => break,
+                }
+            }
+            Err(self.unreachable().into())
+        };
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            response = self.call(request, SNAPSHOT_TIMEOUT) => match response {
-                Some(Response::Installed(vote)) => Ok(SnapshotResponse { vote }),
-                _ => Err(self.unreachable().into()),
-            },
+            response = send => response,
         }
     }
 }
