@@ -26,6 +26,7 @@ mod reading;
 mod record;
 mod recorder;
 mod retention;
+mod room;
 mod salvage;
 mod search;
 mod standing;

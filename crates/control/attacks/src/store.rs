@@ -289,11 +289,14 @@ pub(crate) fn merge(database: &Database, records: Vec<Record>) -> Result<Vec<(Ip
     Ok(outlived)
 }
 
-/// Deletes what is older than `cutoff`, and returns the bytes that are left.
-pub(crate) fn expire(database: &Database, cutoff: Time) -> Result<u64, Error> {
-    let mut left = 0;
-    write(database, |writer| writer.delete_before(cutoff).map(|()| left = writer.size))?;
-    Ok(left)
+/// Deletes what is older than `cutoff`, and returns the records' bytes before and after that.
+pub(crate) fn expire(database: &Database, cutoff: Time) -> Result<(u64, u64), Error> {
+    let (mut before, mut left) = (0, 0);
+    write(database, |writer| {
+        before = writer.size;
+        writer.delete_before(cutoff).map(|()| left = writer.size)
+    })?;
+    Ok((before, left))
 }
 
 fn with_details(transaction: &ReadTransaction, head: Head) -> Result<Record, Error> {

@@ -51,7 +51,7 @@ fn a_record_goes_by_the_age_of_its_end_alone() {
     assert_eq!(controller.ids(Search::default()), ["r2", "r1"]);
     store::expire(&controller.database, at(81)).unwrap();
     assert_eq!(controller.ids(Search::default()), ["r2"]);
-    assert_eq!(store::expire(&controller.database, at(5110)).unwrap(), 0);
+    assert_eq!(store::expire(&controller.database, at(5110)).unwrap().1, 0);
     assert_eq!(store::get(&controller.database, "r2", &Steps::default(), None).unwrap(), None);
 }
 
@@ -73,11 +73,4 @@ fn a_database_is_new_through_restarts_until_it_has_been_filled() {
         assert_eq!(store::mending(&controller.database, store::is_new).unwrap(), Some(is_new));
         store::set_new(&controller.database, false).unwrap();
     }
-}
-
-#[test]
-fn records_stop_growing_only_when_they_are_large_and_their_disk_is_nearly_full() {
-    const GIB: u64 = 1 << 30;
-    let cases = [(GIB, 0), (500 * GIB, 3 * GIB), (3 * GIB, GIB)];
-    assert_eq!(cases.map(|(held, free)| crate::upkeep::has_room(held, free)), [true, true, false]);
 }

@@ -15,15 +15,13 @@ use crate::curve::Steps;
 use crate::driver::{LISTEN_EVERY, follow_ledger};
 use crate::peers::{Attacks, Part, Question};
 use crate::record::{Head, Record};
-use crate::{Search, retention, store, watch};
+use crate::{Search, retention, room, store, watch};
 
 const ROUND: Duration = Duration::from_secs(30);
 /// The records of the rules that it removed should not wait for a whole round.
 const ROUND_AFTER_RESTORE: Duration = Duration::from_secs(2);
 /// Peers are asked about the attacks that ended since they were last asked, and for this long before.
 const OVERLAP_MS: i64 = 150_000;
-/// The records share a disk with the Raft log. They may always take this much, and more while they leave as much free.
-const SHARE_BYTES: u64 = 2 << 30;
 /// How many records are compared at a time.
 const PAGE: usize = 200;
 /// How many seconds of curves are asked for at a time.
@@ -131,11 +129,13 @@ async fn tidy(attacks: &Attacks, copied_to: &mut BTreeMap<NodeName, Time>) -> Op
         end_abandoned(attacks, now).await;
     }
     let retention_days = retention_days?;
-    let expire = move |database: &_| {
+    let free_bytes = attacks.disk.free_bytes().await;
+    let make_room = move |database: &_| {
         let oldest = store::age_to(database, now, retention_days)?;
-        store::expire(database, oldest.unwrap_or(Time(0)))
+        let (before, held) = store::expire(database, oldest.unwrap_or(Time(0)))?;
+        room::has_room(database, before, held, free_bytes)
     };
-    let is_full = !has_room(attacks.on_disk(expire).await?, attacks.disk.free_bytes().await);
+    let is_full = !attacks.on_disk(make_room).await?;
     if is_full {
         tracing::error!("the disk is nearly full; recording no more attacks until there is room");
     }
@@ -160,10 +160,6 @@ async fn end_abandoned(attacks: &Attacks, now: Time) -> Option<()> {
         !attacks.recorder().has(head)
     });
     attacks.save(records).await.map(drop)
-}
-
-pub(crate) fn has_room(held_bytes: u64, free_bytes: u64) -> bool {
-    held_bytes < SHARE_BYTES || free_bytes >= SHARE_BYTES
 }
 
 /// The attacks that have ended since then or go on, or else all.
