@@ -440,6 +440,8 @@ pub enum EndedBy {
     Expired,
     /// A new plan removes an alert's limit, or gives its addresses to somebody else.
     Unwatched,
+    /// A new plan has none of an alert's addresses.
+    Unmeasured,
 }
 
 impl fmt::Display for EndedBy {
@@ -450,6 +452,9 @@ impl fmt::Display for EndedBy {
             Self::Operator { by, comment, .. } => write!(f, "withdrawn by {by}: {comment}"),
             Self::Plan(why) => write!(f, "the new configuration forbids it: {why}"),
             Self::Unwatched => f.write_str("the new configuration removes its limit, or changes its owner"),
+            Self::Unmeasured => {
+                f.write_str("it has left the customer file, so its traffic is no longer measured")
+            }
             Self::Expired => f.write_str("its operator's order ended"),
             Self::Replaced(id) => write!(f, "replaced by rule {id}"),
         }

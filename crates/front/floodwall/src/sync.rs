@@ -22,7 +22,7 @@ pub(crate) struct Args {
     /// Leave alone the customers that the file does not name
     #[arg(long)]
     keep_others: bool,
-    /// Confirm a file that removes many rows, or looks as if it were cut short
+    /// Confirm a file that ends a rule, revokes a token, removes many rows, or looks as if it were cut short
     #[arg(long)]
     allow_removal: bool,
 }

@@ -75,6 +75,22 @@ fn alert_only_ends_automatic_rules_and_leaves_operators() {
 }
 
 #[test]
+fn an_alert_whose_address_leaves_the_plan_ends_as_no_longer_measured() {
+    let mut rig = Rig::new();
+    rig.replan(|plan| plan.policy.alert_only = true);
+    rig.flood(VICTIM, floodwall_model::Class::Udp);
+    let alert = rig.ledger.alert(net(VICTIM)).unwrap().clone();
+    rig.replan(|plan| plan.customers = vec![row("acme", "10.0.0.0/8")].into());
+    assert!(rig.ledger.alert(net(VICTIM)).is_some());
+    rig.replan(|plan| plan.customers = vec![row("acme", "192.0.2.0/24")].into());
+    let last = rig.ledger.events_after(0).last().unwrap().rule;
+    assert_eq!(
+        (last.id(), &last.ending.as_ref().unwrap().by),
+        (alert.id(), &floodwall_rules::EndedBy::Unmeasured)
+    );
+}
+
+#[test]
 fn a_second_operators_rule_may_add_to_the_first_and_narrows_it_only_as_a_replacement() {
     let mut rig = Rig::new();
     let first =

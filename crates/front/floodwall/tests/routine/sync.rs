@@ -151,3 +151,29 @@ fn the_manuals_recipe_for_netbox_syncs_only_if_every_page_came() {
     assert!(follow_recipe(&cluster, "jq", ("NETBOX", &netbox(2))));
     assert_eq!(in_force(&cluster), format!("{CUSTOMERS}\"Cora, Inc.\",198.19.1.0/24,,\n"));
 }
+
+#[test]
+fn a_sync_ends_no_rule_and_revokes_no_token_until_that_is_confirmed() {
+    let cluster = start();
+    let path = cluster.dir().join("owners.csv");
+    let file = path.to_str().unwrap();
+    cluster.succeed(&["rules", "add", "198.18.0.7"]);
+    cluster.succeed(&["token", "add", "portal", "--customer", "bolt"]);
+    for (list, named) in [
+        ("acme,198.18.1.0/24\nbolt,198.19.0.0/24\n", "on 198.18.0.7/32"),
+        ("acme,198.18.0.0/22\n", "revoke these tokens: portal"),
+    ] {
+        fs::write(file, format!("customer,prefix\n{list}")).unwrap();
+        let tried = cluster.succeed(&["sync", file, "--dry-run"]);
+        assert!(tried.contains("needs --allow-removal") && tried.contains(named), "{tried}");
+        let (code, error) = refusal(&cluster, &["sync", file]);
+        assert!(code == Some(1) && error.contains(named), "{error}");
+        assert_eq!(in_force(&cluster), CUSTOMERS);
+    }
+    fs::write(file, "customer,prefix\nacme,198.18.0.0/23\nbolt,198.19.0.0/24\n").unwrap();
+    cluster.succeed(&["sync", file]);
+    assert!(cluster.succeed(&["rules"]).contains("198.18.0.7"));
+    fs::write(file, "customer,prefix\nacme,198.18.1.0/24\nbolt,198.19.0.0/24\n").unwrap();
+    cluster.succeed(&["sync", file, "--allow-removal"]);
+    assert!(!cluster.succeed(&["rules"]).contains("198.18.0.7"));
+}

@@ -2,6 +2,7 @@
 
 pub mod customer;
 pub mod diff;
+mod losses;
 pub(super) mod owned;
 pub mod reload;
 pub mod sync;

@@ -15,6 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::diff::Differences;
 use super::digest_text;
+use super::losses::losses;
 use super::reload::{Reloaded, commit, unconfirmed};
 use super::texts::InForce;
 use crate::offload::offload;
@@ -113,17 +114,20 @@ fn prepare(
     let new: &Plan = draft.as_ref().map_or(&now.plan, |draft| draft.plan());
     let is_new = |row: &&floodwall_model::Row| now.plan.customers.row_around(row.prefix) != Some(row);
     notes.extend(advice::unchosen(&Vec::from_iter(new.customers.rows().iter().filter(is_new).cloned())));
+    let differences = Differences::between(&now.plan, new, most(query.limit));
+    let removal =
+        LargeRemoval::between(&now.plan.customers, &new.customers).map(|it| it.to_string()).or(doubt);
+    // This comes last, so that as few rules as can be begin between it and the commit.
+    let losses = files_differ.then(|| losses(api, &now.plan, new)).flatten();
     let plan = Reloaded {
         changed: false,
         version: now.version,
         digest: digest_text(now.digest),
         from: now.plan.from,
         stale: files_differ && !api.controller.registry(|it| it.accepts(base)),
-        removal: LargeRemoval::between(&now.plan.customers, &new.customers)
-            .map(|it| it.to_string())
-            .or(doubt),
+        removal: removal.into_iter().chain(losses).reduce(|first, second| format!("{first}; {second}")),
         files_differ,
-        differences: Differences::between(&now.plan, new, most(query.limit)),
+        differences,
     };
     Ok((Synced { plan, notes }, draft))
 }
