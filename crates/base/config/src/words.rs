@@ -13,7 +13,11 @@ pub fn matches(matches: &[Match]) -> String {
     for action in actions {
         let selectors = || matches.iter().filter(|it| it.action == action).map(|it| it.selector);
         let whole = Selector::whole_classes(selectors());
-        let fine = selectors().filter(|it| !it.classes().without(whole).is_empty()).map(|it| it.to_string());
+        let (coarse, fine): (Vec<_>, Vec<_>) =
+            selectors().partition(|it| it.classes().without(whole).is_empty());
+        // A range of ports is not also shown as the signatures that it holds.
+        let whole = Selector::whole_classes(coarse.into_iter());
+        let fine = fine.iter().map(Selector::to_string);
         let each = (!whole.is_empty()).then(|| classes(whole)).into_iter().chain(fine);
         phrases.extend(each.map(|what| match action {
             Action::Drop => what,
@@ -32,4 +36,20 @@ fn classes(classes: ClassSet) -> String {
 /// An estimated share, from 0 to 1.
 pub fn percent(share: f64) -> String {
     if share < 0.01 { "<1%".into() } else { format!("{:.0}%", 100.0 * share) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_of_ports_is_shown_as_it_was_given() {
+        for (texts, shown) in [
+            (&["udp src-port 0-65535"][..], "udp src-port 0-65535"),
+            (&["udp src-port 123", "udp src-port 1-1023", "tcp"], "tcp,ntp; udp src-port 1-1023"),
+        ] {
+            let read = |text: &&str| Match { selector: text.parse().unwrap(), action: Action::Drop };
+            assert_eq!(matches(&Vec::from_iter(texts.iter().map(read))), shown);
+        }
+    }
 }

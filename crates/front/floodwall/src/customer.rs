@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use floodwall_api::routes::plans::Plans;
 use floodwall_api::routes::plans::customer::Customer;
-use floodwall_config::{Config, RowKey, is_total};
+use floodwall_config::{Config, RowKey, is_setting, is_total};
 use ureq::http::Method;
 
 use crate::client::{Client, Cluster, Route};
@@ -45,7 +45,12 @@ fn prefix_cell(text: &str) -> Result<String, String> {
 }
 
 fn parse_cell(text: &str) -> Result<(String, String), &'static str> {
-    text.split_once('=').map(|(name, cell)| (name.into(), cell.into())).ok_or("write it like host_bps=5G")
+    match text.split_once('=').ok_or("write it like host_bps=5G")? {
+        ("prefix", _) => {
+            Err("a row keeps its prefix; set a row for the new one, and then remove the old one")
+        }
+        (name, cell) => Ok((name.into(), cell.into())),
+    }
 }
 
 pub(crate) fn run(Args { cluster, action }: Args) -> Result<()> {
@@ -102,7 +107,29 @@ pub(crate) fn run(Args { cluster, action }: Args) -> Result<()> {
     } else {
         client.send(Method::PUT, route(), &customer)?
     };
-    plan::follow(&cluster, &config, &client, &reloaded)
+    plan::follow(&cluster, &config, &client, &reloaded)?;
+    if let Action::Set { prefix, cells, .. } = &action
+        && prefix == "*"
+    {
+        cells
+            .iter()
+            .filter_map(|(heading, _)| overridden(&customer, heading))
+            .for_each(|it| eprintln!("warning: {it}"));
+    }
+    Ok(())
+}
+
+/// Says that a default does not reach the rows that have a setting of their own.
+fn overridden(customer: &Customer, heading: &str) -> Option<String> {
+    let rows = || customer.rows.iter().filter(|row| row["prefix"] != "*");
+    let own = Vec::from_iter(rows().filter(|row| row.contains_key(heading)));
+    let first = own.first().filter(|_| is_setting(heading) && !is_total(heading))?["prefix"].as_str()?;
+    Some(format!(
+        "{} of this customer's {} rows, such as {first}, override {heading} and have not changed. Set `{heading}=` on a row \
+         to give it the default",
+        own.len(),
+        rows().count()
+    ))
 }
 
 fn print(customer: &Customer) -> Result<()> {

@@ -46,11 +46,12 @@ pub(crate) fn run(args: Args) -> Result<()> {
     println!("Wrote {} with {} nodes.", config.source().path.display(), layout.nodes.len());
     if let Some(bundles) = config.refresh_bundles()? {
         println!(
-            "Copy each folder in {} to its host, and run `floodwall up` on it there.",
+            "Copy each folder in {} to its host, and enable the unit floodwall@NODE for each of its nodes.",
             bundles.display()
         );
     } else {
-        println!("Start them with: floodwall up {}", args.dir.display());
+        println!("Try them with: floodwall up {}", args.dir.display());
+        println!("In production, run each node under systemd, as docs/installing.md shows.");
     }
     for risk in config.site_risks() {
         eprintln!("warning: {risk}");

@@ -109,7 +109,7 @@ pub(crate) fn replace(Replace { dir, old, new }: Replace) -> Result<()> {
     let after = before.replace_host(&old, &with_site(&before, &new))?;
     finish(
         &after,
-        "Apply the change with `floodwall reload`, which revokes the old keys, then start the new machine with `floodwall up`.",
+        "Apply the change with `floodwall reload`, which revokes the old keys, then enable the new machine's units floodwall@NODE.",
     )
 }
 

@@ -1,6 +1,6 @@
 //! `floodwall rules`: lists, adds and withdraws rules.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use floodwall_api::routes::makeup::Makeup;
 use floodwall_api::routes::rule::{Direction, Live, Rule, Share, Simulated, Stage, Story};
 use floodwall_api::routes::rules::{Alerts, History, Pause, Rules, Suppression};
@@ -114,7 +114,12 @@ pub(crate) fn run(args: Args) -> Result<()> {
 }
 
 fn route_of(client: &Client, id_or_target: &str) -> Result<Route> {
-    let Ok(target) = parse_network(id_or_target) else { return Ok(Route::new("rules").item(id_or_target)) };
+    let Ok(target) = parse_network(id_or_target) else {
+        // Every id has digits, and a plain word could name another of the API's routes.
+        let could_be_id = id_or_target.contains(|c: char| c.is_ascii_digit());
+        ensure!(could_be_id, Exit::NotFound(format!("there is no rule {id_or_target}")));
+        return Ok(Route::new("rules").item(id_or_target));
+    };
     match client.get::<Rules>(Route::new("rules"))?.rules.iter().find(|rule| rule.target == target) {
         Some(rule) => Ok(Route::new("rules").item(&rule.id)),
         None => bail!(Exit::NotFound(format!("no rule has the target {target}"))),

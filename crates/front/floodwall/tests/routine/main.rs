@@ -1,5 +1,6 @@
 //! A carrier's routine, against real processes: prefixes that change, and planned work.
 
+mod commands;
 mod drain;
 mod sync;
 
