@@ -10,6 +10,16 @@
 
 **Tests.** `a_comment_that_kept_the_cell_of_a_deleted_column_lends_no_limit_to_another` fails without the fix. `a_row_with_more_cells_than_headings_leaves_and_returns` guards the other side.
 
-## What remains
+## A comment names its columns
 
-If a column is inserted or moved in the rows and not in a comment, its cells still return under other headings. So they do after a deletion if the count fits again, since the row ended early or a column has been added since. Rows may end early, and columns are most often added at the end, so a short comment is usual and shows nothing. A fix needs each comment to remember its headings. `known_issue_a_comment_that_lacks_the_cell_of_an_inserted_column_lends_no_limit_to_it` shows it. A spreadsheet moves a comment's cells with the others.
+Counting cells could not see a column that was inserted or moved, or a deletion after which the count fitted again. Three cures were weighed.
+
+| cure | outcome |
+| --- | --- |
+| Pad every comment, and refuse one whose count differs. | A moved column keeps the count. |
+| Put a digest of the headings in the mark. | A spreadsheet moves a comment's cells with the others, so the digest would refuse comments that are right. |
+| Write each cell as `COLUMN=VALUE`. | Chosen. Its place no longer matters, so an editor and a spreadsheet give the same result. |
+
+A comment of an earlier release names no column. It is believed if it has a cell for each heading, and otherwise it stops the sync that would bring it back. Such a comment under columns that have since been moved is the same text as one that was written under them, so it cannot be told.
+
+`a_row_returns_under_its_own_headings_whatever_an_editor_did_to_the_columns` and `a_comment_that_lacks_the_cell_of_an_inserted_column_lends_no_limit_to_it` fail without this.

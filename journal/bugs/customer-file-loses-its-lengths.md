@@ -1,6 +1,4 @@
-# A customer file with a column of lengths is read as single addresses
-
-This bug is open, and no fix has been tried.
+# A customer file with a column of lengths was read as single addresses
 
 **Found by** an independent, model-run test of the operator's tools.
 
@@ -8,4 +6,6 @@ This bug is open, and no fix has been tried.
 
 **Cause.** Only the reader of `sync`'s lists looks for such a column. [That fix](list-lost-a-length-or-a-customers-limits.md) did not reach the customer file.
 
-**Test.** `ops/customer_file_with_a_column_of_lengths` is expected to fail.
+**Fix.** Both readers call one check, which refuses a bare address beside such a column. A heading that starts with `#` says that the column is only a note.
+
+**Tests.** `a_bare_address_beside_a_column_of_lengths_or_masks_is_refused`, and `ops/customer_file_with_a_column_of_lengths`.

@@ -1,6 +1,4 @@
-# An outdated download passes if a spreadsheet has moved its first line
-
-This bug is open, and no fix has been tried.
+# An outdated download passed if a spreadsheet had moved its first line
 
 **Found by** an independent, model-run test of the operator's tools.
 
@@ -8,4 +6,6 @@ This bug is open, and no fix has been tried.
 
 **Cause.** `split_download` finds `# Based on plan` only at the file's first byte. By its code, the dashboard does the same.
 
-**Test.** `ops/download_loses_its_base_in_a_spreadsheet` is expected to fail.
+**Fix.** Both look for it in every cell. Looking only above the header would have missed a sort.
+
+**Tests.** `the_plan_is_found_wherever_a_spreadsheet_has_put_its_cell`, and `ops/download_loses_its_base_in_a_spreadsheet`.

@@ -10,6 +10,8 @@
 
 **Tests.** `a_faulty_list_is_refused_with_its_cause` fails without the fix.
 
-## What remains
+## Lines that end early
 
-If lines leave out an empty last cell, one with an unquoted comma has just as many cells as headings, and looks like a line with that cell filled. A third independent, model-run test found that. `known_issue_a_short_line_with_an_unquoted_comma_is_refused` shows it.
+If lines leave out an empty last cell, one with an unquoted comma has just as many cells as headings, and looks like a line with that cell filled. A third independent, model-run test found that. Under `Prefix,Notes,Tenant,Comments`, the cells `rack 4, row 2,acme` are a note, a tenant and a comment, or a note with a comma and a tenant.
+
+So a list whose lines differ in width is refused, but only where such a comma could hide: the owner's column follows the prefix's, and is not the last. Elsewhere it moves the prefix or makes a cell too many. `a_short_line_with_an_unquoted_comma_is_refused` and `lines_may_end_early_where_no_stray_separator_could_hide` hold the two sides. A list in which every line has one such comma equals a right one.

@@ -81,12 +81,12 @@ fn take_download(config: &Config, client: &Client, plans: &Plans, is_forced: boo
     ensure!(
         is_forced || is_current || is_edit,
         "{} was downloaded from plan {version}, and is not based on plan {}, which is in force. Download it again, \
-         delete its first line if it is an edit of the file in force, or replace the plan anyway with `floodwall reload DIR --force`",
+         delete the line that says so if it is an edit of the file in force, or replace the plan anyway with `floodwall reload DIR --force`",
         customers.path.display(),
         plans.version
     );
     config.plan_with(&customers)?;
-    Ok(config.write_customers(rest)?)
+    Ok(config.write_customers(&rest)?)
 }
 
 /// For a command that is about to write bundles, which carry the folder's edges and hooks to every machine. Fails if the

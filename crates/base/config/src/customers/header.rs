@@ -1,6 +1,7 @@
 //! Finds the header of the customer file, and with it the delimiter.
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::ops::Range;
 
 use csv::StringRecord;
@@ -62,6 +63,32 @@ const SETTING_WORDS: [&str; 12] = [
     "block",
     "blackhole",
 ];
+
+/// The words that end a word in the heading of a column of prefixes' lengths.
+const LENGTH_WORDS: [&str; 6] = ["length", "len", "mask", "cidr", "bits", "size"];
+
+/// Refuses a bare address beside a column that may give its length or mask, unless that column is marked with `#`.
+pub(super) fn check_length(
+    prefix: &str,
+    headings: &StringRecord,
+    record: &StringRecord,
+) -> Result<(), String> {
+    if prefix.parse::<IpAddr>().is_err() {
+        return Ok(());
+    }
+    let is_length = |heading: &str| {
+        !heading.starts_with('#')
+            && plain(heading).split('_').any(|word| LENGTH_WORDS.iter().any(|it| word.ends_with(it)))
+    };
+    let could_be =
+        |cell: &str| cell.trim_start_matches('/').parse::<u8>().is_ok() || cell.parse::<IpAddr>().is_ok();
+    let mut cells = headings.iter().zip(record).map(|(heading, cell)| (heading.trim(), cell.trim()));
+    cells.find(|(heading, cell)| could_be(cell) && is_length(heading)).map_or(Ok(()), |(heading, _)| {
+        Err(format!(
+            "{prefix:?} has no length, and the column {heading:?} is not read; write it as ADDRESS/LENGTH"
+        ))
+    })
+}
 
 /// A heading in lower case, with underscores between its words.
 pub(super) fn plain(heading: &str) -> String {

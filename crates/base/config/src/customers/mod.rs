@@ -24,7 +24,7 @@ use self::defaults::{Settings, Totals};
 pub use self::edit::{Cells, RowEdits, edit_rows, is_setting, rows_of};
 pub(crate) use self::edit::{cells_by_prefix, plain_form};
 use self::escalation::StepCells;
-use self::header::{Column, Header};
+use self::header::{Column, Header, check_length};
 use self::key::ANY_PREFIX;
 pub use self::key::RowKey;
 pub use self::owners::Owners;
@@ -214,6 +214,11 @@ fn parse_line(record: &StringRecord, header: &Header, mut settings: Settings) ->
         ));
     }
     check_numbers(record, header)?;
+    check_length(
+        record.get(header.place(Column::Prefix)).unwrap_or_default().trim(),
+        &header.headings,
+        record,
+    )?;
     let (mut customer, mut prefix, mut total) = (None, None, [None; 2]);
     let (mut divert, mut blackhole) = (StepCells::default(), StepCells::default());
     for (index, cell) in record.iter().map(str::trim).enumerate().filter(|(_, cell)| !cell.is_empty()) {

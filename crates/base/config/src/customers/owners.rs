@@ -7,15 +7,13 @@ use csv::StringRecord;
 use ipnet::IpNet;
 use serde::Deserialize;
 
-use super::header::{Column, DELIMITERS, MOST_TITLE_ROWS, plain};
+use super::header::{Column, DELIMITERS, MOST_TITLE_ROWS, check_length, plain};
 use super::records::records;
 use super::{ANY_PREFIX, is_formula_error, is_struck_out, parse_name};
 use crate::{Error, SourceFile, parse_network};
 
 /// What `bgpq4` calls a list that was given no name.
 const UNNAMED: &str = "NN";
-/// The words that end a word in the heading of a column of prefixes' lengths.
-const LENGTH_WORDS: [&str; 6] = ["length", "len", "mask", "cidr", "bits", "size"];
 
 #[derive(Debug, Default)]
 pub struct Owners {
@@ -110,7 +108,7 @@ impl Owners {
             }
         }
         self.may_be_cut = !source.text.ends_with(['\r', '\n']);
-        let (mut unowned, mut tenants) = (0, BTreeMap::new());
+        let (mut unowned, mut tenants, mut width) = (0, BTreeMap::new(), None);
         for record in records(source, layout.delimiter) {
             let (span, record) = record?;
             let (text, failure) =
@@ -141,10 +139,10 @@ impl Owners {
                 return Err(failure(format!(
                     "{customer:?} may be a formula's error; write ' before it if it is a name"
                 )));
-            } else if let Some(heading) = layout.length_apart(&record).filter(|_| !prefix.contains('/')) {
-                return Err(failure(format!(
-                    "{prefix:?} has no length, and the column {heading:?} is not read; write it as ADDRESS/LENGTH"
-                )));
+            } else if let Err(cause) = check_length(prefix, &layout.headings, &record) {
+                return Err(failure(cause));
+            } else if let Err(cause) = layout.check_width(&record, &mut width) {
+                return Err(failure(cause));
             } else if !customer.is_empty() {
                 let tenant = Vec::from_iter(
                     layout
@@ -231,16 +229,18 @@ impl Layout {
         })
     }
 
-    /// The heading under which a record gives a prefix's length or mask.
-    fn length_apart(&self, record: &StringRecord) -> Option<&str> {
-        let is_length = |heading: &str| {
-            plain(heading).split('_').any(|word| LENGTH_WORDS.iter().any(|it| word.ends_with(it)))
-        };
-        let could_be = |cell: &str| {
-            cell.trim_start_matches('/').parse::<u8>().is_ok() || cell.parse::<std::net::IpAddr>().is_ok()
-        };
-        let mut cells = self.headings.iter().zip(record);
-        cells.find(|(heading, cell)| is_length(heading) && could_be(cell.trim())).map(|it| it.0.trim())
+    /// A separator that lacks its quotes moves the cells after it. If that moves the prefix, or makes too many cells, it shows.
+    /// Otherwise it shows only in a line that is wider than the others, whose `width` this notes.
+    fn check_width(&self, record: &StringRecord, width: &mut Option<usize>) -> Result<(), String> {
+        let may_hide = self.prefix < self.owner && self.owner + 1 < self.headings.len();
+        match *width.get_or_insert(record.len()) {
+            first if may_hide && first != record.len() => Err(format!(
+                "this line has {} cells and the first has {first}; give every line all of its cells, and quote a value \
+                 that holds the separator",
+                record.len()
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// Whether the quotes of a record with this prefix are left open, or hold a line that has another prefix in that column.

@@ -16,8 +16,8 @@ use std::ops::Range;
 use csv::StringRecord;
 use ipnet::IpNet;
 
-use self::comments::Mark;
 pub(super) use self::comments::retire_comments;
+use self::comments::{Mark, fit_comment};
 use super::edit::{filled_cells, is_setting, line, line_end};
 use super::header::{Column, Header};
 use super::spelling::Spellings;
@@ -105,6 +105,8 @@ struct Row {
     span: Range<usize>,
     record: StringRecord,
     mark: Option<Mark>,
+    /// Why a comment's cells cannot be put under today's headings.
+    fit: Result<(), String>,
 }
 
 struct Rows {
@@ -127,7 +129,7 @@ impl Rows {
         let (header, records) = Header::find(source)?;
         let (mut live, mut unlisted, mut with_defaults) =
             (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
-        let (mut piece_marks, mut empties) = (Vec::new(), Vec::new());
+        let (headings, mut piece_marks, mut empties) = (header.names(), Vec::new(), Vec::new());
         for record in records {
             let (span, mut record) = record?;
             let mark = Mark::take(&mut record, &header);
@@ -138,7 +140,8 @@ impl Rows {
                 // A row's cells beyond the headings are empty, and its comment must not keep them.
                 record.truncate(header.columns.len());
             }
-            let row = Row { customer, span, record, mark };
+            let fit = mark.map_or(Ok(()), |_| fit_comment(&mut record, &header, &headings));
+            let row = Row { customer, span, record, mark, fit };
             match (key.prefix(), mark) {
                 (None, _) => _ = with_defaults.insert(row.customer),
                 (Some(prefix), None) => _ = live.insert(prefix, row),
@@ -150,7 +153,7 @@ impl Rows {
         }
         piece_marks.sort_by(|a, b| (a.0, &a.1.customer).cmp(&(b.0, &b.1.customer)));
         let mut file = Self {
-            headings: header.names(),
+            headings,
             header,
             live,
             unlisted,
@@ -169,20 +172,13 @@ impl Rows {
         Ok(file)
     }
 
-    /// A comment with more cells than there are headings has missed a column's deletion, and nothing says which.
+    /// No row returns from a comment that has missed a change to the columns.
     fn check_comments(&self, source: &SourceFile, owners: &Owners) -> Result<(), Error> {
-        let (columns, comments) = (self.headings.len(), self.comments());
-        let mut used = comments.filter(|(prefix, row)| {
+        let mut used = self.comments().filter(|(prefix, row)| {
             let mut listed = inside(&owners.by_prefix, **prefix).chain(holding(&owners.by_prefix, **prefix));
             row.mark == Some(Mark::Lost) && listed.any(|(_, owner)| *owner == row.customer)
         });
-        used.find(|(_, row)| row.record.len() > columns).map_or(Ok(()), |(_, row)| {
-            let cause = format!(
-                "this comment has {} cells under {columns} headings, and its row would return; delete the cell whose column is gone",
-                row.record.len()
-            );
-            Err(source.error(row.span.start, cause))
-        })
+        used.try_for_each(|(_, row)| row.fit.clone().map_err(|cause| source.error(row.span.start, cause)))
     }
 
     fn customers(&self) -> BTreeSet<&str> {

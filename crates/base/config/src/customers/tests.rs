@@ -353,3 +353,15 @@ fn a_row_that_would_miss_its_defaults_by_its_spelling_is_refused() {
     assert!(error.contains("line 4") && error.contains("spelling"), "{error}");
     assert_eq!(read(format!("{file}Acme\u{a0}Ltd,*,\n")).unwrap().rows().len(), 2);
 }
+
+#[test]
+fn a_bare_address_beside_a_column_of_lengths_or_masks_is_refused() {
+    for (heading, cell) in [("mask", "255.255.0.0"), ("Prefix Length", "16"), ("netmask", "/16")] {
+        let error = read(format!("customer,prefix,{heading}\nbolt,198.19.0.0,{cell}\n")).unwrap_err();
+        assert!(error.contains("line 2") && error.contains("has no length"), "{error}");
+        assert!(
+            read(format!("customer,prefix,{heading}\nbolt,198.19.0.0/16,{cell}\nbolt,*,{cell}\n")).is_ok()
+        );
+        assert!(read(format!("customer,prefix,#{heading}\nbolt,198.19.0.7,{cell}\n")).is_ok());
+    }
+}

@@ -2,7 +2,7 @@
 
 use csv::StringRecord;
 
-use super::super::edit::line;
+use super::super::edit::{is_setting, line};
 use super::super::header::{Column, Header};
 use super::super::{UNLISTED, is_unlisted};
 use super::{Row, Rows, with_lines};
@@ -50,15 +50,61 @@ impl Mark {
         Some(mark)
     }
 
-    /// The mark goes on the first cell, and on the prefix too unless the first is the customer.
+    /// The mark goes on the first cell, and on the prefix too unless the first is the customer. Each setting and note is
+    /// written as `COLUMN=VALUE`, since a text editor's change to the columns is seldom made in comments too.
     pub(super) fn put_on(self, record: &StringRecord, header: &Header) -> String {
         let also = if header.columns[0] == Column::Customer { 0 } else { header.place(Column::Prefix) };
-        let mark = |(place, cell)| match place == 0 || place == also {
-            true => format!("{UNLISTED}{} {cell}", self.word()),
-            false => String::from(cell),
+        let names = header.names();
+        let mark = |(place, cell): (usize, &str)| {
+            let name = names.get(place).filter(|_| is_detail(place, cell, header));
+            let cell = name.map_or(cell.into(), |name| format!("{name}={cell}"));
+            if place == 0 || place == also { format!("{UNLISTED}{} {cell}", self.word()) } else { cell }
         };
         line(header, &Vec::from_iter(record.iter().enumerate().map(mark)))
     }
+}
+
+/// Whether a cell holds a setting or a note.
+fn is_detail(place: usize, cell: &str, header: &Header) -> bool {
+    !cell.trim().is_empty() && !matches!(header.columns.get(place), Some(Column::Customer | Column::Prefix))
+}
+
+/// Puts each cell of a comment under the heading that it names. One that names none, as an earlier release or an operator
+/// wrote it, stays where it is, provided that the comment has a cell for each heading.
+pub(super) fn fit_comment(
+    record: &mut StringRecord,
+    header: &Header,
+    names: &[String],
+) -> Result<(), String> {
+    let (count, columns) = (record.len(), names.len());
+    let misfit = |cell: &str| {
+        format!(
+            "this comment has {count} cells under {columns} headings, and its row would return; delete {cell:?} if its \
+             column is gone, or write it as COLUMN=VALUE"
+        )
+    };
+    let (mut cells, mut named) = (Vec::from_iter(record.iter()), Vec::new());
+    for (_, cell) in cells.iter_mut().enumerate().filter(|(place, cell)| is_detail(*place, cell, header)) {
+        let text: &str = cell;
+        let value = |(at, name): (usize, &String)| Some((at, text.strip_prefix(name)?.strip_prefix('=')?));
+        let names_a_setting = text.split_once('=').is_some_and(|(name, _)| is_setting(name));
+        match names.iter().enumerate().filter_map(value).find(|(at, _)| is_detail(*at, text, header)) {
+            Some(found) => named.push(found),
+            None if count == columns && !names_a_setting => continue,
+            None => return Err(misfit(text)),
+        }
+        *cell = "";
+    }
+    cells.truncate(columns);
+    for (at, value) in named {
+        cells.resize(cells.len().max(at + 1), "");
+        let taken = std::mem::replace(&mut cells[at], value);
+        if !taken.trim().is_empty() {
+            return Err(misfit(taken));
+        }
+    }
+    *record = cells.into_iter().collect();
+    Ok(())
 }
 
 /// A row in force is newer than its customer's comments on that prefix, so they must not return when it is removed. Those that

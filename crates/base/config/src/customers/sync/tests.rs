@@ -78,12 +78,12 @@ fn a_row_that_changes_hands_leaves_its_customers_total_and_opt_in_behind() {
     let swapped = sync(FILE, "bolt,10.0.0.0/16\nacme,10.1.0.0/23\nbolt,10.2.0.0/24\n");
     let expected = "customer,prefix,host_pps,customer_pps,blackhole,Notes\n\
                     acme,*,300k,9M,,gold\n\
-                    # unlisted: acme,10.0.0.0/16,,9M,,\"call,\nthen mail\"\n\
+                    # unlisted: acme,10.0.0.0/16,,customer_pps=9M,,\"Notes=call,\nthen mail\"\n\
                     bolt,10.0.0.0/16,,,,\"call,\nthen mail\"\n\
-                    # unlisted: acme,10.0.0.53/32,2M,,,resolver\n\
+                    # unlisted: acme,10.0.0.53/32,host_pps=2M,,,Notes=resolver\n\
                     bolt,10.0.0.53/32,2M,,,resolver\n\
                     # a comment\n\
-                    # unlisted: bolt,10.1.0.0/23,50k,,yes,\n\
+                    # unlisted: bolt,10.1.0.0/23,host_pps=50k,,blackhole=yes,\n\
                     acme,10.1.0.0/23,50k,,,\n\
                     bolt,10.2.0.0/24\n";
     assert_eq!((&*swapped.text, swapped.doubt), (expected, None));
@@ -271,7 +271,7 @@ fn only_a_setting_of_the_new_owners_overrides_the_limit_of_a_row_that_changes_ha
         );
         let text = sync(&file, "b,10.0.0.0/16\nb,10.0.0.53/32\n").text;
         assert_eq!(text.contains("\nb,10.0.0.53/32,2M"), keeps_limit, "{text}");
-        assert!(text.contains("# unlisted: a,10.0.0.53/32,2M,,dns"), "{text}");
+        assert!(text.contains("# unlisted: a,10.0.0.53/32,host_pps=2M,,Notes=dns"), "{text}");
     }
 }
 
@@ -305,7 +305,7 @@ fn a_row_that_was_put_back_and_then_removed_does_not_return_but_one_that_was_not
     for removed in [edit(&back, "10.0.0.53/32", &[]), by_hand] {
         let text = sync(&removed, whole).text;
         assert_eq!(prefixes(&text), ["10.0.0.0/16", "10.0.0.54/32", "::1/128"], "{text}");
-        assert!(text.contains("a,10.0.0.53/32,1k"), "{text}");
+        assert!(text.contains("a,10.0.0.53/32,host_pps=1k"), "{text}");
     }
 }
 
@@ -444,8 +444,7 @@ fn a_row_with_more_cells_than_headings_leaves_and_returns() {
 }
 
 #[test]
-#[should_panic(expected = "the limit moved")]
-fn known_issue_a_comment_that_lacks_the_cell_of_an_inserted_column_lends_no_limit_to_it() {
+fn a_comment_that_lacks_the_cell_of_an_inserted_column_lends_no_limit_to_it() {
     let file = source(
         "customer,prefix,host_bps,host_pps\nacme,10.0.0.0/16,,5k\n# unlisted: bolt,10.1.0.0/16,100k\n",
     );
@@ -463,8 +462,36 @@ fn such_a_comment_does_not_return_inside_a_row_that_the_list_leaves_alone() {
 }
 
 #[test]
-#[should_panic(expected = "the note is taken for the tenant")]
-fn known_issue_a_short_line_with_an_unquoted_comma_is_refused() {
+fn a_short_line_with_an_unquoted_comma_is_refused() {
     let list = "Prefix,Notes,Tenant,Comments\n10.1.0.0/16,,bolt\n10.0.0.0/16,rack 4, row 2,acme\n";
     assert!(Owners::parse(&source(list)).is_err(), "the note is taken for the tenant");
+}
+
+#[test]
+fn a_row_returns_under_its_own_headings_whatever_an_editor_did_to_the_columns() {
+    let file = "customer,prefix,host_pps,host_bps,Circuit\nacme,10.0.0.0/16\nbolt,10.1.0.0/16,100k,2G,500\n";
+    let (away, list) = (sync(file, "acme,10.0.0.0/16\n").text, "acme,10.0.0.0/16\nbolt,10.1.0.0/16\n");
+    for (columns, row) in [
+        ("Circuit,host_bps,host_pps", "500,2G,100k"),
+        ("subnet_pps,host_pps,host_bps,Circuit", ",100k,2G,500"),
+        ("Host PPS,host_bps,Circuit,hold", "100k,2G,500"),
+    ] {
+        let back = sync(&away.replacen("host_pps,host_bps,Circuit", columns, 1), list).text;
+        assert!(back.ends_with(&format!("\nbolt,10.1.0.0/16,{row}\n")), "{back}");
+    }
+    let replaced = source(&away.replacen("host_pps,", "subnet_pps,", 1));
+    let list = Owners::parse(&source(&format!("customer,prefix\n{list}"))).unwrap();
+    let error = sync_rows(&replaced, list, false).unwrap_err().to_string();
+    assert!(error.contains("line 3") && error.contains("\"host_pps=100k\""), "{error}");
+}
+
+#[test]
+fn lines_may_end_early_where_no_stray_separator_could_hide() {
+    for list in [
+        "customer,prefix,Notes\nbolt,10.1.0.0/16\nacme,10.0.0.0/16,rack 4\n",
+        "Prefix,Notes,Tenant\n10.1.0.0/16\n10.0.0.0/16,rack 4,acme\n",
+        "Prefix,Tenant,Comments\n10.1.0.0/16,bolt\n10.0.0.0/16,acme\n",
+    ] {
+        assert!(Owners::parse(&source(list)).is_ok(), "{list}");
+    }
 }

@@ -92,17 +92,21 @@ export const removalFields = (removal) =>
     h("label", null, h("input", { type: "checkbox", name: "removal", required: true }), "Remove them"),
   ];
 
-/** A customer file's first line while it is away. A spreadsheet may quote it, and add empty cells. */
-const BASE_LINE = /^"?# Based on plan (\d+)\b[^\r\n]*\r?\n?/;
+/** A customer file's first line while it is away. A spreadsheet may move it to any cell. */
+const BASE_CELL = /(?<=(?:^|[,;\t|"]) *)# Based on plan (\d+)/m;
+const BASE_LINE = /^[,;\t|" ]*# Based on plan \d+[,;\t|" ]*(?:\r\n|\r|\n|$)/m;
+
+/** The line stays, as a comment, only if somebody has written in it. @param {string} text */
+const withoutBase = (text) => text.replace(BASE_LINE, "").replace(BASE_CELL, "#");
 
 /** A customer file that names the plan which it is based on. @param {string} customers @param {number} based_on */
 export const withBase = (customers, based_on) =>
-  `# Based on plan ${based_on}\n${customers.replace(BASE_LINE, "")}`;
+  `# Based on plan ${based_on}\n${withoutBase(customers)}`;
 
 /** The reverse. `based_on` is undefined for a file that names none. @param {string} text */
 export function splitBase(text) {
-  const version = BASE_LINE.exec(text)?.[1];
-  return { customers: text.replace(BASE_LINE, ""), based_on: version ? Number(version) : undefined };
+  const version = BASE_CELL.exec(text)?.[1];
+  return { customers: withoutBase(text), based_on: version ? Number(version) : undefined };
 }
 
 /** @param {Differences} all */
