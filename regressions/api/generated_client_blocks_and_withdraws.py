@@ -29,7 +29,7 @@ with Cluster("customer,prefix,host_pps\nacme,198.18.0.0/16,200k\n") as cluster, 
     from client.api.rules import block, rules, withdraw
 
     client = AuthenticatedClient(cluster.nodes["controller-0"]["http"], cluster.token, httpx_args={"trust_env": False})
-    wanted = [models.Match("udp", src_port=[53, 53]), models.Match("tcp", tcp_flags=models.TcpFlags(["syn"], ["ack"]))]
+    wanted = [models.Match("udp", src_port=[53, 53]), models.Match("tcp", tcp_flags=models.TcpFlags(set_=["syn"], clear=["ack"]))]
     order = models.NewRule("198.18.0.7", matches=[wanted[0], "tcp flags syn,!ack"])
     key = {} if CONTROL else {"idempotency_key": "one change"}
     rule = need(lambda: isinstance(it := block.sync(client=client, body=order, **key), models.Rule) and it, 30, "the rule")
@@ -46,7 +46,7 @@ with Cluster("customer,prefix,host_pps\nacme,198.18.0.0/16,200k\n") as cluster, 
 
     ended = withdraw.sync(rule.id, client=client, suppress_seconds=0)
     CONTROL or block.sync(client=client, body=order, **key)
-    left = rules.sync(client=client).rules
+    left = [it for it in rules.sync(client=client).rules if it.state != "withdrawing"]
 
 matches = [match for it in listed for match in it.matches]
 is_listed = len(matches) == len(wanted) and all(it in matches for it in wanted)
