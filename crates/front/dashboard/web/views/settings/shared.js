@@ -100,8 +100,7 @@ const BASE_LINE = /^[,;\t|" ]*# Based on plan \d+[,;\t|" ]*(?:\r\n|\r|\n|$)/m;
 const withoutBase = (text) => text.replace(BASE_LINE, "").replace(BASE_CELL, "#");
 
 /** A customer file that names the plan which it is based on. @param {string} customers @param {number} based_on */
-export const withBase = (customers, based_on) =>
-  `# Based on plan ${based_on}\n${withoutBase(customers)}`;
+export const withBase = (customers, based_on) => `# Based on plan ${based_on}\n${withoutBase(customers)}`;
 
 /** The reverse. `based_on` is undefined for a file that names none. @param {string} text */
 export function splitBase(text) {
