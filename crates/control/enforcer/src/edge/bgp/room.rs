@@ -48,8 +48,8 @@ pub(super) struct Fitted {
     pub(super) hidden: Vec<(IpNet, IpNet, Part)>,
     /// The classes that are matched in place of the fingerprints which have no room.
     pub(super) coarse: BTreeMap<IpNet, ClassSet>,
-    /// The routes that the filters call for, and how many they may take. A filter that would not fit by itself is left
-    /// out, since no cover can make room for it.
+    /// The routes that the filters call for, and how many they may take, which is fewer just when a claim has no room.
+    /// A filter that would not fit by itself is left out, since no cover can make room for it.
     pub(super) needed: usize,
     pub(super) allowed: usize,
 }
@@ -150,9 +150,9 @@ pub(super) fn fit(
     let pieces = table.stacks.keys().filter(|piece| table.at(**piece).next().is_some());
     let flows = pieces.map(|piece| (*piece, table.flows(*piece, true).unwrap_or_default())).collect_vec();
     let (cut, for_cuts) = table.avoid_trusted(&flows, &mut left);
-    let mut fitted =
-        Fitted { flows, cut, for_cuts, coarse, allowed: terms.budget.ordinary, ..Fitted::default() };
+    let mut fitted = Fitted { flows, cut, for_cuts, coarse, ..Fitted::default() };
     table.refined.clear();
+    let granted = table.costs();
     for claim in refused {
         if !table.has(claim) {
             match claim.repeats {
@@ -162,16 +162,17 @@ pub(super) fn fit(
             _ = table.add(claim, usize::MAX);
         }
     }
-    let mut costs = BTreeMap::<IpNet, usize>::new();
-    for (claim, cost) in table.stacks.values().flat_map(|stack| &stack.claims) {
-        *costs.entry(claim.target()).or_default() += if table.is_withheld(claim) { 0 } else { *cost };
-    }
-    for (target, cost) in costs.into_iter().filter(|(_, cost)| *cost <= terms.budget.all) {
-        fitted.needed += cost;
-        if filters[&target].seniority.is_large() {
-            fitted.allowed = terms.budget.all.min(fitted.allowed + cost);
+    let (mut held, mut held_as_large) = (0, 0);
+    for (target, [ordinary, large]) in table.costs() {
+        if ordinary + large <= terms.budget.all {
+            fitted.needed += ordinary + large;
+            let [ordinary, large] = granted.get(&target).copied().unwrap_or_default();
+            (held, held_as_large) = (held + ordinary + large, held_as_large + large);
         }
     }
+    let is_short = held < fitted.needed;
+    fitted.allowed =
+        if is_short { held } else { terms.budget.all.min(terms.budget.ordinary + held_as_large) };
     fitted
 }
 
@@ -294,6 +295,16 @@ impl Table<'_> {
 
     fn is_withheld(&self, claim: &Claim) -> bool {
         claim.part.redirects && self.withheld.contains(&claim.piece)
+    }
+
+    /// By target, the places that its ordinary claims take, and those that its large ones do.
+    fn costs(&self) -> BTreeMap<IpNet, [usize; 2]> {
+        let mut costs = BTreeMap::<_, [usize; 2]>::new();
+        let claims = self.stacks.values().flat_map(|stack| &stack.claims);
+        for (claim, cost) in claims.filter(|(claim, _)| !self.is_withheld(claim)) {
+            costs.entry(claim.target()).or_default()[usize::from(claim.is_large)] += cost;
+        }
+        costs
     }
 
     /// A destination's own claims.
