@@ -6,25 +6,30 @@
 //! nft lists a rule in other words than it was given. So what this process has written is listed at once, and must look
 //! the same in every later listing. Whatever does not, or was written by anyone else, is rewritten in one atomic batch.
 //! Counters are kept through that. A table that holds anything of another form is replaced whole.
+//!
+//! A batch may have to be sent in parts, so each of its steps leaves the table right: a chain comes before the jump to it,
+//! and goes after it.
 
+mod batches;
 mod chains;
+mod jumps;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::process::Stdio;
 use std::sync::Arc;
 
 use floodwall_model::{Filter, LONGEST_PACKET, Match, Volume};
 use ipnet::IpNet;
+use itertools::Itertools;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
-use tokio::io::AsyncWriteExt;
-use tokio::process::Command;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::chains::{Chain, MOST_CELLS, chain_name, scope_of, target_of};
+use self::batches::{Step, nft, send};
+use self::chains::{Chain, Level, MOST_CELLS, chain_name, scope_of, target_of};
+use self::jumps::{Jumps, ListedMap};
 use super::{Counted, Edge, EdgeError, Lack, Terms, possible};
 use crate::wanted::Filters;
 
@@ -52,6 +57,7 @@ type Source = (Vec<IpNet>, [Vec<Match>; 2], Vec<IpNet>);
 struct Known {
     /// Each chain's rules, by their comments.
     chains: BTreeMap<String, Vec<String>>,
+    jumps: Jumps,
     counters: BTreeMap<String, Volume>,
     limits: BTreeSet<String>,
     /// The chains and limits that are as this process wrote them, each with a digest of its listing if it has had one.
@@ -74,11 +80,10 @@ impl Edge for Nftables {
         let idle = std::mem::take(&mut self.table.idle);
         self.drops.extend(self.table.read(serde_json::from_slice(&json)?));
         let spent = idle.iter().filter(|name| self.table.counters.contains_key(*name));
-        let script: String = spent.map(|name| format!("delete counter {TABLE} {name}\n")).collect();
-        if !script.is_empty() {
-            // It fails if a foreign rule uses one of them, which the next batch removes.
-            let is_done = nft(&["--file", "-"], &script).await.is_ok();
-            self.table.counters.retain(|name, _| !is_done || !idle.contains(name));
+        let commands = spent.map(|name| format!("delete counter {TABLE} {name}")).collect_vec();
+        // It fails if a foreign rule uses one of them, which the next batch removes.
+        if send(vec![commands.into()], drop).await.is_ok() {
+            self.table.counters.retain(|name, _| !idle.contains(name));
         }
         Ok(std::mem::take(&mut self.drops))
     }
@@ -118,21 +123,16 @@ impl Edge for Nftables {
     }
 
     async fn apply(&mut self, terms: Terms<'_>) -> Result<(), EdgeError> {
-        let script = self.table.script(&self.wanted, terms.trusted, terms.prune);
         self.has_written = true;
-        if !script.is_empty() {
-            self.table.has_changed = true;
-            // Unless the batch is known to have succeeded, nothing may pass for what it was to write.
-            let genuine = std::mem::take(&mut self.table.genuine);
-            nft(&["--file", "-"], &script.join("\n")).await?;
-            self.table.genuine = genuine;
-        }
-        Ok(())
+        self.table.set(&self.wanted, terms.trusted, terms.prune).await
     }
 
     fn lacks(&self, filters: &Filters, _: Terms<'_>) -> BTreeMap<IpNet, Lack> {
         let has = |name: &str| match self.has_written {
-            true => self.table.genuine.contains_key(name),
+            true => {
+                self.table.genuine.contains_key(name)
+                    && target_of(name).is_none_or(|it| self.table.jumps.has(it))
+            }
             false => self.table.chains.get(name).is_some_and(|rules| !rules.is_empty()),
         };
         let lacking = filters.keys().filter(|target| !has(BASE) || !has(&chain_name(**target)));
@@ -186,6 +186,8 @@ impl Known {
             } else if let Some(rule) = object.rule {
                 digest(&rule.chain, rule.expr.get());
                 self.chains.entry(rule.chain).or_default().push(rule.comment);
+            } else if let Some(map) = object.map {
+                self.jumps.read(&map);
             } else if let Some(limit) = object.limit {
                 digest(&limit.name, &limit.terms.to_string());
                 self.limits.insert(limit.name);
@@ -209,42 +211,61 @@ impl Known {
         drops
     }
 
-    /// The commands that bring the table into line. It is taken that they will succeed.
-    fn script(&mut self, wanted: &BTreeMap<String, Chain>, trusted: &[IpNet], prune: bool) -> Vec<String> {
+    /// Brings the table into line. After a failure, only a listing can say what it holds.
+    async fn set(
+        &mut self,
+        wanted: &BTreeMap<String, Chain>,
+        trusted: &[IpNet],
+        prune: bool,
+    ) -> Result<(), EdgeError> {
+        let steps = self.script(wanted, trusted, prune);
+        self.has_changed |= steps.iter().any(|step| !step.commands.is_empty());
+        send(steps, |written| _ = self.genuine.insert(written, None)).await
+    }
+
+    /// It is taken that the steps will succeed, but nothing that they write is genuine yet.
+    fn script(&mut self, wanted: &BTreeMap<String, Chain>, trusted: &[IpNet], prune: bool) -> Vec<Step> {
         let mut script = Vec::new();
         if prune && self.is_tampered_with {
             *self = Self::default();
-            script.extend(["delete", "add"].map(|verb| format!("{verb} table {TABLE}")));
+            script.push(Vec::from(["delete", "add"].map(|verb| format!("{verb} table {TABLE}"))).into());
         }
-        for (name, chain) in wanted {
-            self.write(name, chain, "", &mut script);
-        }
+        script.extend(wanted.iter().map(|(name, chain)| self.write(name, chain, "")));
         let is_unwanted = |name: &String| prune && name != BASE && !wanted.contains_key(name);
-        let targets = self.chains.keys().filter(|name| !is_unwanted(name)).filter_map(|name| target_of(name));
+        let names = self.chains.keys().filter(|name| !is_unwanted(name));
+        let mut targets = BTreeMap::<_, BTreeSet<_>>::new();
+        for target in names.filter_map(|name| target_of(name).filter(|it| chain_name(*it) == *name)) {
+            targets.entry(Level::of(target)).or_default().insert(target);
+        }
+        script.push(self.jumps.add(&targets).into());
         let hook = format!("{{ type filter hook prerouting priority {PRIORITY}; }}");
-        self.write(BASE, &Chain::base(targets, trusted), &hook, &mut script);
+        script.push(self.write(BASE, &Chain::base(targets.keys().copied(), trusted), &hook));
         if !prune {
             return script;
         }
-        // A chain cannot be deleted while another jumps to it.
+        // A chain cannot be deleted while anything jumps to it.
+        let mut ends = self.jumps.keep_only(&targets);
         let unwanted: Vec<_> = self.chains.extract_if(.., |name, _| is_unwanted(name)).collect();
         for verb in ["flush", "delete"] {
-            script.extend(unwanted.iter().map(|(name, _)| format!("{verb} chain {TABLE} {name}")));
+            ends.extend(unwanted.iter().map(|(name, _)| format!("{verb} chain {TABLE} {name}")));
         }
         let used: BTreeSet<_> =
             wanted.values().flat_map(|it| it.counters.iter().chain(it.limits.keys())).collect();
         let limits = self.limits.extract_if(.., |name| !used.contains(name));
-        script.extend(limits.map(|name| format!("delete limit {TABLE} {name}")));
+        ends.extend(limits.map(|name| format!("delete limit {TABLE} {name}")));
         self.idle = self.counters.keys().filter(|name| !used.contains(name)).cloned().collect();
+        script.push(ends.into());
         script
     }
 
-    fn write(&mut self, name: &str, chain: &Chain, hook: &str, script: &mut Vec<String>) {
+    fn write(&mut self, name: &str, chain: &Chain, hook: &str) -> Step {
         let mut parts = chain.limits.keys().map(String::as_str).chain([name]);
         if self.has_comments_of(name, chain) && parts.all(|part| self.genuine.contains_key(part)) {
-            return;
+            return Step::default();
         }
-        script.extend([format!("add chain {TABLE} {name} {hook}"), format!("flush chain {TABLE} {name}")]);
+        let mut script =
+            vec![format!("add chain {TABLE} {name} {hook}"), format!("flush chain {TABLE} {name}")];
+        let mut writes = vec![name.to_owned()];
         for counter in &chain.counters {
             self.counters.entry(counter.clone()).or_default();
             script.push(format!("add counter {TABLE} {counter}"));
@@ -262,13 +283,14 @@ impl Known {
             let burst = u64::from(LONGEST_PACKET).checked_sub(bytes).filter(|it| *it > 0);
             let burst = burst.map_or(String::new(), |it| format!(" burst {it} bytes"));
             script.push(format!("add limit {TABLE} {limit} {{ rate over {bytes} bytes/second{burst}; }}"));
-            self.genuine.insert(limit.clone(), None);
+            writes.push(limit.clone());
         }
         let Chain { rules, digest, .. } = chain;
         script
             .extend(rules.iter().map(|rule| format!("add rule {TABLE} {name} {rule} comment \"{digest}\"")));
         self.chains.insert(name.into(), vec![digest.clone(); rules.len()]);
-        self.genuine.insert(name.into(), None);
+        writes.iter().for_each(|it| _ = self.genuine.remove(it));
+        Step { commands: script, writes }
     }
 
     fn has_comments_of(&self, name: &str, chain: &Chain) -> bool {
@@ -276,21 +298,6 @@ impl Known {
             comments.len() == chain.rules.len() && comments.iter().all(|comment| *comment == chain.digest)
         })
     }
-}
-
-async fn nft(arguments: &[&str], input: &str) -> Result<Vec<u8>, EdgeError> {
-    let mut command = Command::new("nft");
-    command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-    let mut child = command.kill_on_drop(true).spawn()?;
-    let mut stdin = child.stdin.take().expect("stdin is piped");
-    // If nft stops reading, its exit status says why.
-    let write = async move { drop(stdin.write_all(input.as_bytes()).await) };
-    let output = tokio::join!(biased; write, child.wait_with_output()).1?;
-    if !output.status.success() {
-        let error = String::from_utf8_lossy(&output.stderr);
-        return Err(EdgeError::Nft(error.lines().next().unwrap_or_default().into()));
-    }
-    Ok(output.stdout)
 }
 
 #[derive(Deserialize)]
@@ -305,6 +312,7 @@ struct Object {
     table: Option<Table>,
     chain: Option<ListedChain>,
     rule: Option<Rule>,
+    map: Option<ListedMap>,
     counter: Option<Counter>,
     limit: Option<Limit>,
 }
@@ -320,6 +328,7 @@ impl Object {
         }
         let name = self.counter.as_ref().map(|it| &it.name).or(self.limit.as_ref().map(|it| &it.name));
         name.is_some_and(|name| target_of(name).is_some())
+            || self.map.as_ref().is_some_and(|map| map.level().is_some())
             || self.metainfo.is_some()
             || self.table.is_some()
             || self.rule.is_some()

@@ -150,6 +150,10 @@ async fn whatever_is_done_to_the_table_is_undone_and_other_tables_are_left_alone
         "add chain inet floodwall a; add chain inet floodwall b; add rule inet floodwall b jump a",
         "add chain inet floodwall prerouting { policy drop; }",
         "flush chain inet floodwall prerouting; delete chain inet floodwall prerouting; add chain inet floodwall prerouting { type filter hook prerouting priority 10; }",
+        "flush map inet floodwall like_0.0.0.0/32",
+        "add element inet floodwall like_0.0.0.0/32 { 10.0.0.8 : drop }",
+        "delete element inet floodwall like_0.0.0.0/32 { 10.0.0.7 }; add element inet floodwall like_0.0.0.0/32 { 10.0.0.7 : accept }",
+        "add map inet floodwall like_0.0.0.0/24 { type ipv4_addr : verdict; elements = { 10.0.0.0 : jump to_10.0.0.7/32 }; }",
         "add map inet floodwall theirs { type ipv4_addr : verdict; elements = { 10.0.0.8 : jump to_10.0.0.7/32 }; }",
     ] {
         shell(&format!("nft '{damage}'"));

@@ -82,7 +82,7 @@ async fn start() -> Nftables {
 
 async fn install(edge: &mut Nftables, target: IpNet, matches: Vec<Match>, cells: &[IpNet]) {
     let wanted = [(chain_name(target), Chain::filter(target, &[], [matches, vec![]], cells))].into();
-    nft(&["--file", "-"], &edge.table.script(&wanted, &[], true).join("\n")).await.unwrap();
+    edge.table.set(&wanted, &[], true).await.unwrap();
 }
 
 #[tokio::test]
@@ -158,8 +158,7 @@ async fn an_ending_order_counts_apart_only_what_no_match_that_stays_would_hit() 
             ..Filter::dropping("r".into(), target)
         };
         let chain = Chain::filter(target, &[], staying_and_ending(&filter), &[]);
-        let script = edge.table.script(&[(chain_name(target), chain)].into(), &[], true);
-        nft(&["--file", "-"], &script.join("\n")).await.unwrap();
+        edge.table.set(&[(chain_name(target), chain)].into(), &[], true).await.unwrap();
         for length in [90, 90, 90, 1400, 1400] {
             send(Packet { length, ..Packet::to("10.0.0.7") }, false);
         }
