@@ -1,4 +1,4 @@
-"""An nftables edge that forwards real packets, and GoBGP with BIRD behind it, both set up from the text of docs/edges.md.
+"""An nftables edge that forwards real packets, and GoBGP with BIRD behind it, set up from docs/edges.md and packaging/gobgp.
 
 The packets in `Network.due` are sent through the kernel all the time. BIRD does not filter, so a second peer of GoBGP's judges
 them after each update, and BIRD must never lack a route to a destination that is due to be dropped.
@@ -17,7 +17,8 @@ from edges_rig import Router, Wire, own_network, sh
 from ops_rig import until, write
 
 ADDRESSES = ["10.1.0.5", "10.1.0.6", "10.1.0.7"]
-PAGE = (Path(__file__).parents[2] / "docs/edges.md").read_text()
+ROOT = Path(__file__).parents[2]
+PAGE = (ROOT / "docs/edges.md").read_text()
 
 
 def example(words):
@@ -47,7 +48,7 @@ class Network:
         self.daemons, self.birds_routes, self.packets = [], {}, 0
 
     def start(self, folder):
-        gobgp = example("[global.config]")
+        gobgp = (ROOT / "packaging/gobgp/gobgpd.conf").read_text()
         second = gobgp[gobgp.index("[[neighbors]]"):].replace("192.0.2.2", "127.0.0.9") + "transport.config.passive-mode = true\n"
         write(folder + "/gobgpd.toml", gobgp + second)
         write(folder + "/bird.conf", "log stderr all; debug protocols { routes };\n" + example("router id"))
@@ -58,7 +59,7 @@ class Network:
         for side, address in (([], "192.0.2.1/30"), (beyond, "192.0.2.2/30")):
             sh(*side, "ip", "address", "add", address, "dev", "uplink")
             sh(*side, "ip", "link", "set", "uplink", "up")
-        self.spawn("gobgpd", "-f", folder + "/gobgpd.toml", "--api-hosts", "127.0.0.1:50051")
+        self.spawn("gobgpd", "-f", folder + "/gobgpd.toml", "--api-hosts", "127.0.0.1:50051", "--graceful-restart")
         bird = self.spawn(*beyond, "bird", "-f", "-c", folder + "/bird.conf", "-s", folder + "/bird.ctl", stderr=subprocess.PIPE)
         self.peer = Peer(self.check_update)
         threading.Thread(target=self.follow_bird, args=[bird.stderr], daemon=True).start()

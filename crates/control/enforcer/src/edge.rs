@@ -91,6 +91,11 @@ trait Edge {
         BTreeSet::new()
     }
 
+    /// What is amiss at the edge, though it may keep no filter from it.
+    fn warning(&self) -> Option<String> {
+        None
+    }
+
     /// Fails if the edge took the filters, and can give effect to none.
     fn check(&self) -> Result<(), EdgeError> {
         Ok(())
@@ -235,7 +240,11 @@ impl Keeper {
             match self.settings.clone() {
                 Settings::Simulated { .. } => return self.simulate().await,
                 Settings::Nftables {} => self.keep(nftables::Nftables::default()).await,
-                Settings::Bgp(settings) => self.keep(bgp::Speaker::new(settings)).await,
+                Settings::Bgp(settings) => {
+                    let mut speaker = bgp::Speaker::new(settings);
+                    speaker.recall(self.handle.installed().entries.values().map(|it| &*it.filter));
+                    self.keep(speaker).await
+                }
             }
             self.settings = self.handle.installed().binding.settings.clone();
             let all = std::mem::take(&mut self.filters).into_iter().chain(std::mem::take(&mut self.beyond));
@@ -283,7 +292,7 @@ impl Keeper {
                 None if installed.failure.is_some() => tracing::info!("the edge works again"),
                 _ => {}
             }
-            installed.failure = failure;
+            (installed.failure, installed.warning) = (failure, edge.warning());
             self.done.send_replace(());
         }
     }

@@ -56,6 +56,8 @@ pub(crate) struct Installed {
     pub(crate) diversions: BTreeSet<IpNet>,
     /// Why the edge cannot be set or read. While it cannot, its drops are unknown.
     pub(crate) failure: Option<String>,
+    /// What else is amiss there.
+    pub(crate) warning: Option<String>,
     pub(crate) shortfall: Option<Shortfall>,
     is_shortfall_new: bool,
     /// The edge has answered since the enforcer started, so it may have been given filters.

@@ -7,7 +7,10 @@ use tempfile::TempDir;
 
 use crate::{Daemon, Network, shell};
 
-/// GoBGP's file for one session, with every family that an edge uses.
+/// The file that the package ships, and the drop-in whose command line goes with it.
+const SHIPPED: &str = include_str!("../../../../packaging/gobgp/gobgpd.conf");
+const DROP_IN: &str = include_str!("../../../../packaging/gobgp/floodwall.conf");
+/// A bare file for one session, with every family that an edge uses, and no graceful restart.
 pub const GOBGP: &str = "
 [global.config]
 as = 64500
@@ -22,6 +25,8 @@ afi-safis = [
 ]";
 const BIRD: &str = "
 router id 192.0.2.2;
+log stderr all;
+debug protocols { routes };
 flow4 table flows4;
 flow6 table flows6;
 protocol device {}
@@ -41,7 +46,7 @@ pub struct Speakers {
 
 impl Speakers {
     pub fn start() -> Self {
-        Self::with(GOBGP)
+        Self::with(SHIPPED)
     }
 
     /// Moves the calling thread into a new network, where GoBGP runs with this file and has its API on port 50051.
@@ -53,7 +58,10 @@ impl Speakers {
         shell("ip address add 192.0.2.1/30 dev router");
         let bird = router.run(|| {
             shell("ip address add 192.0.2.2/30 dev uplink");
-            Daemon::start(&format!("bird -f -c {0}/bird.conf -s {0}/bird.ctl", folder.path().display()))
+            Daemon::start(&format!(
+                "bird -f -c {0}/bird.conf -s {0}/bird.ctl 2>{0}/bird.log",
+                folder.path().display()
+            ))
         });
         let mut speakers = Self { gobgp: None, bird: Some(bird), folder };
         speakers.start_gobgp();
@@ -62,14 +70,30 @@ impl Speakers {
 
     pub fn start_gobgp(&mut self) {
         let config = self.folder.path().join("gobgp.toml");
-        let command = format!("gobgpd -f {} --api-hosts 127.0.0.1:50051 --pprof-disable", config.display());
-        self.gobgp = Some(Daemon::start(&command));
+        let command = DROP_IN.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/bin/")).unwrap();
+        let command = command.replace("/etc/gobgpd.conf", &config.to_string_lossy());
+        self.gobgp = Some(Daemon::start(command.split(" --sdnotify").next().unwrap()));
     }
 
     /// From now on, BIRD closes the session for good if it is sent more IPv4 FlowSpec routes than this.
     pub fn limit_flowspec_to(&self, routes: usize) {
-        let limited = BIRD.replace("flow4 { ", &format!("flow4 {{ import limit {routes} action disable; "));
-        std::fs::write(self.folder.path().join("bird.conf"), limited).unwrap();
+        self.configure(BIRD.replace("flow4 { ", &format!("flow4 {{ import limit {routes} action disable; ")));
+    }
+
+    /// From now on, BIRD sends GoBGP a route to an IPv4 prefix.
+    pub fn announce(&self, prefix: &str) {
+        let own = format!("protocol static {{ ipv4; route {prefix} blackhole; }}");
+        self.configure(BIRD.replacen("export none", "export all", 1) + &own);
+    }
+
+    /// How many routes BIRD has removed, whether they were withdrawn or went with their session.
+    pub fn withdrawals(&self) -> usize {
+        let log = std::fs::read_to_string(self.folder.path().join("bird.log")).unwrap();
+        log.matches("> removed").count()
+    }
+
+    fn configure(&self, bird: String) {
+        std::fs::write(self.folder.path().join("bird.conf"), bird).unwrap();
         let folder = self.folder.path().display();
         shell(&format!("until birdc -s {folder}/bird.ctl configure; do sleep 0.1; done"));
     }

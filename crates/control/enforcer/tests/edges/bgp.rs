@@ -96,7 +96,7 @@ async fn blackhole_routes_go_around_other_customers_and_need_the_customers_leave
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
 async fn routes_return_after_gobgp_restarts_orphans_go_and_foreign_routes_stay() {
-    let mut speakers = Speakers::start();
+    let mut speakers = Speakers::with(GOBGP);
     let flowspec = "flowspec.communities = ['64500:666', '4200000000:1:2']";
     let mut rig = Rig::start(&format!("kind = 'bgp'\napi = '127.0.0.1:50051'\n{flowspec}")).await;
     let ours = format!("community: (64500,666); {DISCARD}; large_community: (4200000000, 1, 2)");
@@ -117,6 +117,65 @@ async fn routes_return_after_gobgp_restarts_orphans_go_and_foreign_routes_stay()
     rig.commit(2, &[filter("10.0.0.8/32", &[])]);
     rig.restart(|world| world.restore_disk(ENFORCER, DiskImage::default())).await;
     expect(&speakers, &[(seven, DISCARD), (eight, &ours), ("10.0.5.0/24", "next_hop: 192.0.2.1")]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn with_the_shipped_files_a_router_keeps_its_routes_through_a_restart_of_gobgp() {
+    let mut speakers = Speakers::start();
+    let mut rig = Rig::start(BOTH).await;
+    let blackhole = Filter { mitigation: Mitigation::Blackhole, ..filter("10.0.0.9/32", &[]) };
+    let mut filters = vec![filter("10.0.0.7/32", &[]), filter("2001:db8::7/128", &[]), blackhole];
+    rig.install(1, &filters).await;
+    until(4, || speakers.received().len()).await;
+    assert!(shell("ss -Hltn sport = :50051").lines().all(|line| line.contains("127.0.0.1:50051")));
+
+    for (version, is_enforcer_late) in [(2, false), (3, true)] {
+        let before = speakers.received();
+        let is_kept = |speakers: &Speakers| before.keys().all(|it| speakers.received().contains_key(it));
+        if is_enforcer_late {
+            rig.stop().await;
+        }
+        speakers.gobgp = None;
+        speakers.start_gobgp();
+        filters.push(filter(&format!("10.0.2.{version}/32"), &[]));
+        rig.commit(version, &filters);
+        if is_enforcer_late {
+            wait_ms(4000).await;
+            assert!(is_kept(&speakers), "the router was cleared before the enforcer came");
+            rig.restart(|_| {}).await;
+        }
+        until((before.len() + 1, (Some(version), None)), || {
+            assert!(is_kept(&speakers), "the router has lost a route");
+            (speakers.received().len(), rig.reported())
+        })
+        .await;
+    }
+    assert_eq!(speakers.withdrawals(), 0);
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_router_that_sends_routes_is_named_and_with_the_shipped_files_none_enters_the_table() {
+    let speakers = Speakers::start();
+    let rig = Rig::start(BOTH).await;
+    rig.install(1, &[]).await;
+    speakers.announce("10.0.0.9/32");
+    until(true, || rig.reported().1.is_some_and(|it| it.contains("192.0.2.2 has sent GoBGP 1 route"))).await;
+    assert!(!shell("gobgp --host 127.0.0.1 --port 50051 global rib").contains("10.0.0.9"));
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn an_enforcer_with_an_empty_disk_finds_an_orphan_blackhole() {
+    let speakers = Speakers::start();
+    let mut rig = Rig::start(BOTH).await;
+    rig.install(1, &[Filter { mitigation: Mitigation::Blackhole, ..filter("10.0.0.9/32", &[]) }]).await;
+    until(2, || speakers.received().len()).await;
+    rig.world.crash(ENFORCER);
+    rig.commit(2, &[]);
+    rig.restart(|world| world.restore_disk(ENFORCER, DiskImage::default())).await;
+    expect(&speakers, &[]).await;
 }
 
 #[tokio::test]

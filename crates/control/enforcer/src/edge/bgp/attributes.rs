@@ -37,6 +37,13 @@ pub(super) fn common(next_hop: IpAddr, communities: &[Community]) -> Vec<Vec<u8>
     .collect()
 }
 
+/// A metric of zero, which routers take as they do none.
+pub(super) fn no_metric() -> Vec<u8> {
+    const MULTI_EXIT_DISC: u8 = 4;
+    const NOT_PASSED_ON: u8 = 0x80;
+    attribute(NOT_PASSED_ON, MULTI_EXIT_DISC, &[0; 4])
+}
+
 /// A rate of zero bytes a second discards.
 pub(super) fn traffic_rate(bps: u64) -> Vec<u8> {
     const TRAFFIC_RATE_BYTES: [u8; 4] = [0x80, 0x06, 0, 0];

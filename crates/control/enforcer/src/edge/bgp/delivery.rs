@@ -3,12 +3,13 @@
 //! Having a route in its table is not enough. It advertises only its best route for some traffic, only where a policy
 //! allows, and to some kinds of neighbour nothing of that table at all.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use ipnet::IpNet;
 use tonic::Status;
 
 use super::attributes::{self, Actions};
-use super::exports::{Exports, Gate};
+use super::exports::{Exports, Gate, Unsent};
 use super::gobgp::{Gobgp, Session, Table};
 use super::nlri::{FLOWSPEC, Key, UNICAST};
 use super::routes::Route;
@@ -18,8 +19,7 @@ pub(super) struct Delivery {
     pub(super) sessions: Vec<Session>,
     gate: Gate,
     pub(super) table: Table,
-    /// Our routes that are not among what a session is sent, each with those sessions' places in `sessions`.
-    unexported: BTreeMap<Key, BTreeSet<usize>>,
+    pub(super) unsent: Unsent,
 }
 
 /// Why a route does not reach every router that it should.
@@ -29,12 +29,17 @@ pub(super) struct Hindrance {
 }
 
 impl Delivery {
-    pub(super) async fn read(gobgp: &mut Gobgp, safis: &[u8], exports: &mut Exports) -> Result<Self, Status> {
-        let (sessions, table) = (gobgp.sessions().await?, gobgp.list(safis).await?);
+    pub(super) async fn read(
+        gobgp: &mut Gobgp,
+        sessions: Vec<Session>,
+        unicast: &[IpNet],
+        exports: &mut Exports,
+    ) -> Result<Self, Status> {
+        let table = gobgp.list(unicast).await?;
         let gate =
             gobgp.export_policy().await.map_or(Gate::Unknown, |it| it.map_or(Gate::Open, Gate::Policy));
-        let unexported = exports.read(gobgp, &sessions, &gate, &table.ours).await;
-        Ok(Self { sessions, gate, table, unexported })
+        let unsent = exports.read(gobgp, &sessions, &gate, &table).await;
+        Ok(Self { sessions, gate, table, unsent })
     }
 
     /// Whether the sessions and the export policy are the same.
@@ -68,14 +73,14 @@ impl Delivery {
             let why = "another is the best, or a policy rejects it";
             return everywhere(format!("GoBGP does not advertise its {} route: {why}", family()));
         }
-        let is_kept = |place: &usize| self.unexported.get(key).is_some_and(|places| places.contains(place));
+        let is_kept =
+            |place: &usize| self.unsent.routes.get(key).is_some_and(|places| places.contains(place));
         let reaches_some = takers().any(|(place, session)| session.bar.is_none() && !is_kept(&place));
         let (neighbour, why) = takers().find_map(|(place, session)| {
             let is_missed = is_kept(&place) && (key.safi == FLOWSPEC || !reaches_some);
-            let why = session
-                .bar
-                .or(is_missed.then_some("a policy rejects it, or GoBGP has not listed it as sent"));
-            Some((&session.neighbour, why?))
+            let failure = self.unsent.failures.get(&place).map(String::as_str);
+            let missed = failure.unwrap_or("a policy rejects it, or GoBGP has not listed it as sent");
+            Some((&session.neighbour, session.bar.or(is_missed.then_some(missed))?))
         })?;
         let why = format!("GoBGP does not send its {} route to {neighbour}: {why}", family());
         Some(Hindrance { why, reaches_some })
@@ -103,8 +108,8 @@ mod tests {
             ends: Default::default(),
         });
         let table = Table { ours: keys.clone().map(|key| (key, Vec::new())).into(), ..Table::default() };
-        let unexported = keys.clone().map(|key| (key, [1].into())).into();
-        let delivery = Delivery { sessions: sessions.into(), gate: Gate::Open, table, unexported };
+        let unsent = Unsent { routes: keys.clone().map(|key| (key, [1].into())).into(), ..Unsent::default() };
+        let delivery = Delivery { sessions: sessions.into(), gate: Gate::Open, table, unsent };
         let route = Route { attributes: Vec::new(), destination, job: Job::Step };
         let [filter, blackhole] = keys.map(|key| delivery.hindrance(&key, &route));
         assert!(

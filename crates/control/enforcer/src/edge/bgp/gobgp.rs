@@ -1,7 +1,8 @@
 //! The calls of GoBGP's gRPC API that the edge needs, for its versions 3 and 4.
 //!
-//! Routes cross in BGP's own encoding, so only a few fields of a few messages matter, and they are declared
-//! here by their numbers in `gobgp.proto`. Both versions number those fields alike.
+//! Routes cross in BGP's own encoding, so only a few fields of a few `messages` matter.
+
+mod messages;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
@@ -17,13 +18,17 @@ use tonic::{Code, Request, Status, Streaming};
 use tonic_prost::ProstCodec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::messages::*;
 use super::attributes::{self, Actions};
 use super::changes::Change;
-use super::nlri::Key;
+use super::nlri::{self, FLOWSPEC, Key, UNICAST};
 
 /// Marks a route as floodwall's.
 const PATH_IDENTIFIER: u32 = 0xf100d;
 const ESTABLISHED: i32 = 6;
+/// Its neighbours that are configured as `admin-down` wait for the enforcer to open their sessions.
+const PEER_GROUP: &str = "floodwall";
+const GLOBAL: &str = "global";
 /// Keeps a request well under gRPC's limit of 4 MiB.
 const PATHS_A_REQUEST: usize = 1000;
 
@@ -36,6 +41,10 @@ struct Version {
     outbound_table: i32,
     /// The direction of a soft reset that sends a neighbour its routes again.
     outwards: i32,
+    /// The kind of lookup that finds just one prefix.
+    exact: i32,
+    /// The state of a neighbour that is disabled.
+    admin_down: i32,
     /// How it shows the neighbour of a route that it did not learn from one.
     no_neighbour: &'static str,
 }
@@ -45,6 +54,8 @@ const V3: Version = Version {
     global_table: 0,
     outbound_table: 3,
     outwards: 1,
+    exact: 0,
+    admin_down: 1,
     no_neighbour: "<nil>",
 };
 const V4: Version = Version {
@@ -52,12 +63,24 @@ const V4: Version = Version {
     global_table: 1,
     outbound_table: 4,
     outwards: 2,
+    exact: 1,
+    admin_down: 2,
     no_neighbour: "",
 };
 
 pub(super) struct Gobgp {
+    api: SocketAddr,
     client: Grpc<Channel>,
     version: Version,
+}
+
+#[derive(Default)]
+pub(super) struct Neighbours {
+    pub(super) sessions: Vec<Session>,
+    /// Those that wait for the enforcer to open their sessions.
+    pub(super) shut: Vec<String>,
+    /// Those that have sent GoBGP routes, and how many.
+    pub(super) senders: BTreeMap<String, u64>,
 }
 
 /// An established BGP session.
@@ -72,9 +95,12 @@ pub(super) struct Session {
     pub(super) ends: ([u32; 2], String),
 }
 
+#[derive(Default)]
 pub(super) struct Policy {
-    /// Changes with the policy, and with any set that it may name.
+    /// Changes with any export policy, and with any set that one may name.
     pub(super) digest: u64,
+    /// A digest of what each neighbour has of its own, which GoBGP applies from 4.11 on.
+    pub(super) own: BTreeMap<String, u64>,
     /// The sets that are lists of prefixes, as those of neighbours are.
     pub(super) neighbour_sets: Vec<Vec<IpNet>>,
 }
@@ -91,11 +117,16 @@ impl Gobgp {
     /// Connects when first used, and again after a failure.
     pub(super) fn new(api: SocketAddr) -> Self {
         let endpoint = Endpoint::from_shared(format!("http://{api}")).expect("an address makes a valid URL");
-        Self { client: Grpc::new(endpoint.connect_lazy()), version: V3 }
+        Self { api, client: Grpc::new(endpoint.connect_lazy()), version: V3 }
+    }
+
+    /// A connection that holds up no call of this one.
+    pub(super) fn another(&self) -> Self {
+        Self { version: self.version, ..Self::new(self.api) }
     }
 
     /// This call also finds the daemon's version, which may have changed with its last restart.
-    pub(super) async fn sessions(&mut self) -> Result<Vec<Session>, Status> {
+    pub(super) async fn neighbours(&mut self) -> Result<Neighbours, Status> {
         let mut stream = match self.stream::<_, ListPeerResponse>("ListPeer", ()).await {
             Err(status) if status.code() == Code::Unimplemented => {
                 self.version = if self.version == V3 { V4 } else { V3 };
@@ -103,24 +134,36 @@ impl Gobgp {
             }
             stream => stream?,
         };
-        let mut sessions = Vec::new();
+        let mut all = Neighbours::default();
         while let Some(response) = stream.message().await? {
-            sessions.extend(response.peer.and_then(Peer::session));
+            let Some(peer @ Peer { conf, state: Some(state), .. }) = &response.peer else { continue };
+            let address = || state.neighbor_address.clone();
+            let waits = conf.as_ref().is_some_and(|it| it.admin_down && it.peer_group == PEER_GROUP);
+            all.shut.extend((waits && state.admin_state == self.version.admin_down).then(address));
+            let received: u64 = peer.afi_safis.iter().flat_map(|it| &it.state).map(|it| it.received).sum();
+            all.senders.extend((received > 0).then(|| (address(), received)));
+            all.sessions.extend(response.peer.and_then(Peer::session));
         }
-        sessions.sort();
-        Ok(sessions)
+        all.sessions.sort();
+        Ok(all)
     }
 
-    /// The routes of one kind that the policies let out to a neighbour.
+    pub(super) async fn open(&mut self, neighbour: String) -> Result<(), Status> {
+        let request = EnablePeerRequest { address: neighbour };
+        self.stream::<_, ()>("EnablePeer", request).await?.message().await.map(drop)
+    }
+
+    /// The routes of one kind that the policies let out to a neighbour: those to some unicast prefixes, or else all.
     pub(super) async fn sent(
         &mut self,
         neighbour: &str,
-        (afi, safi): (u8, u8),
+        family: (u8, u8),
+        prefixes: &[IpNet],
     ) -> Result<BTreeMap<Key, Actions>, Status> {
-        let paths = self.paths(self.version.outbound_table, neighbour, afi, safi).await?.into_iter();
-        Ok(paths
-            .map(|it| (Key { afi, safi, nlri: it.nlri_binary }, attributes::actions(&it.pattrs_binary)))
-            .collect())
+        let mut sent = BTreeMap::new();
+        let note = |key, path: Path| _ = sent.insert(key, attributes::actions(&path.pattrs_binary));
+        self.paths((self.version.outbound_table, neighbour), family, prefixes, note).await?;
+        Ok(sent)
     }
 
     /// Sends a neighbour all that the policies now let out to it. The session stays up.
@@ -130,19 +173,25 @@ impl Gobgp {
         self.stream::<_, ()>("ResetPeer", request).await?.message().await.map(drop)
     }
 
-    /// The export policy, if there is one.
+    /// The export policies, if any can keep a route back.
     pub(super) async fn export_policy(&mut self) -> Result<Option<Policy>, Status> {
         const EXPORT: i32 = 2;
         const REJECT: i32 = 2;
-        let request = ListPolicyAssignmentRequest { name: "global".into(), direction: EXPORT };
+        // With no name, it lists the global assignment and each neighbour's.
+        let request = ListPolicyAssignmentRequest { name: String::new(), direction: EXPORT };
         let mut stream =
             self.stream::<_, ListPolicyAssignmentResponse>("ListPolicyAssignment", request).await?;
-        let assignment = stream.message().await?.and_then(|response| response.assignment);
-        let Some(assignment) = assignment.filter(|it| !it.policies.is_empty() || it.default_action == REJECT)
-        else {
+        let (mut policy, mut can_reject) = (Policy::default(), false);
+        while let Some(response) = stream.message().await? {
+            let mut assignment = response.assignment.unwrap_or_default();
+            can_reject |= !assignment.policies.is_empty() || assignment.default_action == REJECT;
+            policy.digest = policy.digest.wrapping_add(xxh3_64(&assignment.encode_to_vec()));
+            let name = std::mem::take(&mut assignment.name);
+            policy.own.extend((name != GLOBAL).then(|| (name, xxh3_64(&assignment.encode_to_vec()))));
+        }
+        if !can_reject {
             return Ok(None);
-        };
-        let mut policy = Policy { digest: xxh3_64(&assignment.encode_to_vec()), neighbour_sets: Vec::new() };
+        }
         // The versions number the kinds of set differently, and refuse a number that is none.
         for kind in 0..=8 {
             let sets = match self.defined_sets(kind).await {
@@ -169,49 +218,85 @@ impl Gobgp {
         Ok(sets)
     }
 
-    /// The routes of these kinds.
-    pub(super) async fn list(&mut self, safis: &[u8]) -> Result<Table, Status> {
+    /// The FlowSpec routes, which GoBGP can only list whole, and the unicast routes to these prefixes.
+    pub(super) async fn list(&mut self, unicast: &[IpNet]) -> Result<Table, Status> {
         let mut table = Table::default();
-        for (afi, safi) in safis.iter().flat_map(|safi| [(1, *safi), (2, *safi)]) {
-            match self.list_family(afi, safi, &mut table).await {
-                // GoBGP has no table for a family that its global `afi-safis` leave out, and no code for that.
-                Err(status) if status.message().starts_with("address family") => {}
-                listed => listed?,
+        for afi in [1, 2] {
+            self.list_family((afi, FLOWSPEC), &[], &mut table).await?;
+            let prefixes = Vec::from_iter(unicast.iter().copied().filter(|it| nlri::afi(*it) == afi));
+            for some in prefixes.chunks(PATHS_A_REQUEST) {
+                self.list_family((afi, UNICAST), some, &mut table).await?;
             }
         }
         Ok(table)
     }
 
-    async fn list_family(&mut self, afi: u8, safi: u8, table: &mut Table) -> Result<(), Status> {
+    /// How many prefixes the unicast tables hold.
+    pub(super) async fn unicast_size(&mut self) -> Result<u64, Status> {
+        let mut size = 0;
+        for afi in [1, 2] {
+            let request =
+                GetTableRequest { table_type: self.version.global_table, family: Family::new(afi, UNICAST) };
+            let table =
+                async { self.stream::<_, GetTableResponse>("GetTable", request).await?.message().await };
+            size += match table.await {
+                Err(status) if is_refusal(&status) => 0,
+                table => table?.map_or(0, |it| it.num_destination),
+            };
+        }
+        Ok(size)
+    }
+
+    /// The destinations of our unicast routes. This goes through all that routers have sent, which can take a minute.
+    pub(super) async fn search_unicast(mut self) -> Result<Vec<IpNet>, Status> {
+        let mut table = Table::default();
+        for afi in [1, 2] {
+            self.list_family((afi, UNICAST), &[], &mut table).await?;
+        }
+        Ok(table.ours.keys().filter_map(Key::destination).collect())
+    }
+
+    async fn list_family(
+        &mut self,
+        family: (u8, u8),
+        prefixes: &[IpNet],
+        table: &mut Table,
+    ) -> Result<(), Status> {
         let Version { global_table, no_neighbour, .. } = self.version;
-        for path in self.paths(global_table, "", afi, safi).await? {
-            let key = Key { afi, safi, nlri: path.nlri_binary };
+        let is_wanted = family.1 == FLOWSPEC || !prefixes.is_empty();
+        let note = |key: Key, path: Path| {
             let is_ours = path.identifier == PATH_IDENTIFIER && path.neighbor_ip == no_neighbour;
             if is_ours {
                 table.ours.insert(key.clone(), attributes::actions(&path.pattrs_binary));
             }
-            if is_ours != path.best {
+            if is_ours != path.best && is_wanted {
                 table.others_best.insert(key);
             }
+        };
+        match self.paths((global_table, ""), family, prefixes, note).await {
+            // GoBGP has no table for a family that its global `afi-safis` leave out, and no code for that.
+            Err(status) if status.message().starts_with("address family") => Ok(()),
+            listed => listed,
         }
-        Ok(())
     }
 
     async fn paths(
         &mut self,
-        table_type: i32,
-        neighbour: &str,
-        afi: u8,
-        safi: u8,
-    ) -> Result<Vec<Path>, Status> {
-        let (name, family) = (neighbour.into(), Family::new(afi, safi));
-        let request = ListPathRequest { table_type, name, family, enable_only_binary: true };
-        let (mut stream, mut paths) =
-            (self.stream::<_, ListPathResponse>("ListPath", request).await?, Vec::new());
+        (table_type, neighbour): (i32, &str),
+        (afi, safi): (u8, u8),
+        prefixes: &[IpNet],
+        mut note: impl FnMut(Key, Path),
+    ) -> Result<(), Status> {
+        let (name, family, kind) = (neighbour.into(), Family::new(afi, safi), self.version.exact);
+        let prefixes = prefixes.iter().map(|it| TableLookupPrefix { prefix: it.to_string(), kind }).collect();
+        let request = ListPathRequest { table_type, name, family, prefixes, enable_only_binary: true };
+        let mut stream = self.stream::<_, ListPathResponse>("ListPath", request).await?;
         while let Some(response) = stream.message().await? {
-            paths.extend(response.destination.into_iter().flat_map(|destination| destination.paths));
+            for mut path in response.destination.into_iter().flat_map(|destination| destination.paths) {
+                note(Key { afi, safi, nlri: std::mem::take(&mut path.nlri_binary) }, path);
+            }
         }
-        Ok(paths)
+        Ok(())
     }
 
     /// Makes the changes in the order given, and returns those that GoBGP refuses, each with its reason.
@@ -287,36 +372,10 @@ fn families(capabilities: &[Capability]) -> BTreeSet<(u8, u8)> {
         .collect()
 }
 
-#[derive(Clone, PartialEq, Message)]
-struct Family {
-    #[prost(int32, tag = "1")]
-    afi: i32,
-    #[prost(int32, tag = "2")]
-    safi: i32,
-}
-
 impl Family {
     fn new(afi: u8, safi: u8) -> Option<Self> {
         Some(Self { afi: afi.into(), safi: safi.into() })
     }
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct Path {
-    #[prost(bool, tag = "4")]
-    best: bool,
-    #[prost(bool, tag = "5")]
-    is_withdraw: bool,
-    #[prost(message, optional, tag = "9")]
-    family: Option<Family>,
-    #[prost(string, tag = "15")]
-    neighbor_ip: String,
-    #[prost(uint32, tag = "18")]
-    identifier: u32,
-    #[prost(bytes = "vec", tag = "20")]
-    nlri_binary: Vec<u8>,
-    #[prost(bytes = "vec", repeated, tag = "21")]
-    pattrs_binary: Vec<Vec<u8>>,
 }
 
 impl Path {
@@ -331,112 +390,6 @@ impl Path {
             pattrs_binary: attributes,
         }
     }
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct AddPathStreamRequest {
-    #[prost(int32, tag = "1")]
-    table_type: i32,
-    #[prost(message, repeated, tag = "3")]
-    paths: Vec<Path>,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct ListPathRequest {
-    #[prost(int32, tag = "1")]
-    table_type: i32,
-    #[prost(string, tag = "2")]
-    name: String,
-    #[prost(message, optional, tag = "3")]
-    family: Option<Family>,
-    #[prost(bool, tag = "9")]
-    enable_only_binary: bool,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct ListPathResponse {
-    #[prost(message, optional, tag = "1")]
-    destination: Option<Destination>,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct Destination {
-    #[prost(message, repeated, tag = "2")]
-    paths: Vec<Path>,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct ListPolicyAssignmentRequest {
-    #[prost(string, tag = "1")]
-    name: String,
-    #[prost(int32, tag = "2")]
-    direction: i32,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct ListPolicyAssignmentResponse {
-    #[prost(message, optional, tag = "1")]
-    assignment: Option<PolicyAssignment>,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct PolicyAssignment {
-    #[prost(bytes = "vec", repeated, tag = "4")]
-    policies: Vec<Vec<u8>>,
-    #[prost(int32, tag = "5")]
-    default_action: i32,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct ListDefinedSetRequest {
-    #[prost(int32, tag = "1")]
-    defined_type: i32,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct ListDefinedSetResponse {
-    #[prost(message, optional, tag = "1")]
-    defined_set: Option<DefinedSet>,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct DefinedSet {
-    #[prost(string, tag = "2")]
-    name: String,
-    #[prost(string, repeated, tag = "3")]
-    list: Vec<String>,
-    #[prost(bytes = "vec", repeated, tag = "4")]
-    prefixes: Vec<Vec<u8>>,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct ResetPeerRequest {
-    #[prost(string, tag = "1")]
-    address: String,
-    #[prost(bool, tag = "3")]
-    soft: bool,
-    #[prost(int32, tag = "4")]
-    direction: i32,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct ListPeerResponse {
-    #[prost(message, optional, tag = "1")]
-    peer: Option<Peer>,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct Peer {
-    #[prost(message, optional, tag = "2")]
-    conf: Option<PeerConf>,
-    #[prost(message, optional, tag = "5")]
-    state: Option<PeerState>,
-    #[prost(message, optional, tag = "7")]
-    transport: Option<Transport>,
-    #[prost(message, optional, tag = "8")]
-    route_server: Option<RouteServer>,
-    #[prost(message, optional, tag = "9")]
-    graceful_restart: Option<GracefulRestart>,
 }
 
 impl Peer {
@@ -457,59 +410,4 @@ impl Peer {
         let families = &families(&state.local_cap) & &families(&state.remote_cap);
         Some(Session { neighbour: state.neighbor_address, families, bar, ends })
     }
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct Transport {
-    #[prost(string, tag = "1")]
-    local_address: String,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct PeerConf {
-    #[prost(uint32, tag = "3")]
-    local_asn: u32,
-    #[prost(string, tag = "12")]
-    vrf: String,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct RouteServer {
-    #[prost(bool, tag = "1")]
-    route_server_client: bool,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct GracefulRestart {
-    #[prost(bool, tag = "10")]
-    local_restarting: bool,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct PeerState {
-    #[prost(string, tag = "5")]
-    neighbor_address: String,
-    #[prost(uint32, tag = "6")]
-    peer_asn: u32,
-    #[prost(int32, tag = "13")]
-    session_state: i32,
-    #[prost(message, repeated, tag = "18")]
-    remote_cap: Vec<Capability>,
-    #[prost(message, repeated, tag = "19")]
-    local_cap: Vec<Capability>,
-}
-
-/// An `Any` in version 3. In version 4 it is a `oneof`, in which field 2 is the multiprotocol capability.
-#[derive(Clone, PartialEq, Message)]
-struct Capability {
-    #[prost(bytes = "vec", tag = "1")]
-    type_url: Vec<u8>,
-    #[prost(bytes = "vec", tag = "2")]
-    value: Vec<u8>,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct MultiProtocolCapability {
-    #[prost(message, optional, tag = "1")]
-    family: Option<Family>,
 }
