@@ -1,0 +1,24 @@
+# A quicker CI
+
+**The problem.** `.ci/run` took 31 minutes on 32 cores, and most of that was waiting. Its three long steps ran one after another: the builds, `cargo test`, which runs its 80 binaries one at a time, and 484 scripts that last 40,000 s together but use only 12 CPU-seconds each. Five scripts were also wrong in one run on a busy machine, and right when played again.
+
+**The limit.** The work is about 19,000 CPU-seconds, or ten minutes of 32 cores. The longest scripts wait eleven minutes, for alerts with `for: 10m` and for a day of minutes in fast time. So the release build plus those eleven minutes is the floor, unless those scripts are replaced.
+
+**What changed.**
+
+- The release build has the processor first, and the scripts start as soon as it ends, four to a core. Compilers and tests in simulated time run beside them under `nice`.
+- nextest runs all binaries' tests side by side.
+- The earlier releases are built once and kept. On a fresh machine the scripts wait for them.
+- A script's files are in memory, since the debug build's writes could stall its nodes' syncs.
+
+**Routers that are held up.** A router that wakes late sends a bunch, which is a real flood, or leaves traffic out. There were three ways to notice that.
+
+| option | outcome |
+| --- | --- |
+| Add a check to each rig. | There are 37 rigs, and about 30 scripts pace their own routers. Not built. |
+| Let the script finish, and discard its verdict if a router was late. | That throws wrong answers away, and wastes the rest of the script's time. Not built. |
+| Watch every thread that sends datagrams, and end the script before a late one leaves. | Chosen, in `regressions/rigs/pace.py`. No verdict exists yet, so none is discarded. |
+
+The third start of a script is not watched. So a machine that stalls all the time gets the verdicts that it got before, and cannot make a run endless.
+
+**Not done.** The ten-minute scripts could run their clusters in fast time and give the recorded metrics to `promtool`. They would then no longer meet a real Prometheus, so they were kept.
