@@ -406,13 +406,13 @@ class Checker(Tally):
         self.expect((totals["peak"] or {"packets": 0})["packets"] <= 1.5 * flood["pps"], "U6: a record's peak is far over the truth", at, story)
 
 
-def main(folder):
+def main(folder, words=()):
     checker = Checker(folder)
     for step in (checker.ledger, checker.plans, checker.windows, checker.minutes, checker.floods, checker.attacks, checker.returns):
         step()
     print(checker.summary())
-    return checker.report(sys.argv[2:])
+    return checker.report(words)
 
 
 if __name__ == "__main__":
-    sys.exit(main(sys.argv[1]))
+    sys.exit(main(sys.argv[1], sys.argv[2:]))

@@ -138,6 +138,13 @@ def judge(folder):
             end = next(it for it in range(epoch, epoch + 10**6) if not error.get(it))
             if end in error and (off := sum(error[it] for it in range(epoch, end))):
                 breaches["B15 C26 X8: a stretch of complete windows does not add up", number][epoch] = end - epoch, off
+        precision = {call["epoch"]: call["answer"].get("precision_ms") or 0 for call in calls if call.get("code") == 200 and call["op"] == "windows"}
+        for first in (epoch for epoch in error if epoch - 1 not in error):  # records stray no further than the windows say
+            end = next(it for it in range(first, first + 10**6) if it not in error)
+            stray = 1 + int(max(precision[it] for it in range(first, end)) / 1000 + late(first - 1, end))
+            got = true(name, first, end) + sum(error[it] for it in range(first, end))
+            if not true(name, first + stray, end - stray) <= got <= true(name, first - stray, end + stray):
+                breaches["B15 C2 X8: complete windows in a row are off by more than their precision", number][first] = end - first, got, true(name, first, end)
         for look in looks:
             if false := [target for target in look["targets"] if target.startswith(f"198.18.{8 * number}.") and target not in floods]:
                 breaches["B14 D5 D6: a false block", number][look["sent"]] = false

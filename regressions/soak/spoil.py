@@ -72,12 +72,30 @@ def wrong_protocol(lines):
     [rule for it in answers(lines, "rules") for rule in it["rules"] if rule["state"] == "installed" and not rule["orders"]][-1]["matches"].append({"protocol": "gre"})
 
 
+def doubled_partial_windows(lines):
+    for answer in (it for it in answers(lines, "window") if it["status"] == "partial" and it["total"]):
+        answer["total"]["packets"] *= 2
+
+
+def emptied_partial_minutes(lines):
+    for answer in (it for it in answers(lines, "minute") if it["status"] == "partial"):
+        answer["total"]["packets"] = 0
+
+
+def no_filters(lines):
+    for look in (it for it in lines if isinstance(it.get("filters"), list)):
+        look["filters"] = []
+
+
 SPOILS = [(wrong_window, "clients-traffic", "a complete total is not the truth"),
           (unsaved_minute, "clients-traffic", "a saved minute is unsaved"), (lost_write, "clients-ledger", "an acknowledged write is lost"),
           (stale_read, "clients-ledger", "a read of tokens is old"), (dead_token, "clients-ledger", "expired token was taken"),
           (false_filter, "edges", "a false filter"), (leaked_name, "clients-traffic", "what it must withhold"), (lost_event, "hook", "out of order or missing"),
           (lost_first_attack, "clients-ledger", "an attack's record is gone"), (wrong_first_attacks, "clients-ledger", "more drops than the edges reported"),
-          (wrong_protocol, "clients-ledger", "the wrong protocols")]
+          (wrong_protocol, "clients-ledger", "the wrong protocols"),
+          (doubled_partial_windows, "clients-traffic", "in a partial window: the total is above"),
+          (emptied_partial_minutes, "clients-traffic", "in a partial minute: complete windows are left out"),
+          (no_filters, "edges", "after a fault: a lasting flood is not blocked"), (no_filters, "edges", "after a fault: a filter is not restored")]
 
 
 def judge(case):
