@@ -65,6 +65,7 @@ type Review = {
   matches_text: string;
   except: string[];
   existing: Rule | null;
+  overridden: string[];
   revision: number;
   suppressed_until: number | null;
   hits: {
@@ -137,6 +138,7 @@ type Rule = {
     quiet_seconds: number;
     hold_seconds: number | null;
     held: string | null;
+    overridden: string[];
     edges_installed: number | null;
     edges_unreachable: number | null;
     edges_total: number | null;

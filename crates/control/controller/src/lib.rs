@@ -19,6 +19,7 @@ mod holding;
 mod metrics;
 mod missed;
 mod operating;
+mod orders;
 mod pace;
 mod peers;
 mod plans;

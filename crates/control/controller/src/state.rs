@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use floodwall_config::words;
 use floodwall_consensus::Machine;
-use floodwall_model::{Epoch, Lineage, Match, NodeName, Place, Plan, Plans, Role, Time};
-use floodwall_rules::{Command, Ledger, Measure, Origin, Refusal, Rule};
+use floodwall_model::{Epoch, Lineage, NodeName, Place, Plan, Plans, Role, Time};
+use floodwall_rules::{Command, Ledger, Origin, Refusal, Rule};
 use floodwall_wire::link::{FolderTokens, Seen};
 use floodwall_wire::rules::Reached;
 use serde::{Deserialize, Serialize};
@@ -13,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::access::{Access, Actor, Deed, Denial, Token};
 use crate::drains::{Drain, Drains};
 use crate::files::{Base, Draft};
+use crate::orders;
 use crate::plans::{Found, Registry, Rejection, Reloaded};
 use crate::repeats::Repeats;
 
@@ -266,20 +266,24 @@ impl State {
 
     fn answer(&mut self, mut deed: Deed, request: Request, at: Time) -> Result<Outcome, Denial> {
         self.access.admit(&deed.by, at)?;
-        let replaced = match &request {
-            Request::Rules(Command::Replace(block)) => self.ledger.rule(block.target.trunc()).cloned(),
-            _ => None,
-        };
         let (outcome, result) = match request {
-            Request::Rules(command) => match self.command(&[command], at) {
-                Outcome::Rules(Ok(rule)) => {
-                    let result = rule.as_ref().map(|rule| format!("{} {}", rule.target(), rule.id()));
-                    deed.subject
-                        .extend(replaced.zip(rule.as_ref()).map(|(old, new)| removals(&old, new, at)));
-                    (Outcome::Rules(Ok(rule)), result)
+            Request::Rules(command) => {
+                let block = match &command {
+                    Command::Block(block) => Some((block, false)),
+                    Command::Replace(block) => Some((block, true)),
+                    _ => None,
+                };
+                let old = block.and_then(|(block, _)| self.ledger.rule(block.target.trunc()).cloned());
+                let rule = match self.command(std::slice::from_ref(&command), at) {
+                    Outcome::Rules(Ok(rule)) => rule,
+                    refused => return Ok(refused),
+                };
+                if let Some(((block, replaces), new)) = block.zip(rule.as_ref()) {
+                    deed.subject = orders::told(block, replaces, old.as_deref(), new, at);
                 }
-                refused => return Ok(refused),
-            },
+                let result = rule.as_ref().map(|rule| format!("{} {}", rule.target(), rule.id()));
+                (Outcome::Rules(Ok(rule)), result)
+            }
             Request::Reload(draft) => {
                 let fits = self.check_budget(&draft, at);
                 reloaded(fits.and_then(|()| self.registry.reload(*draft, &deed.by.name, at)))
@@ -306,21 +310,6 @@ impl State {
         self.access.record(deed, at);
         Ok(outcome)
     }
-}
-
-/// The orders that a replacement has taken out of a rule, for the audit log.
-fn removals(old: &Rule, new: &Rule, at: Time) -> String {
-    let removed = old.orders.iter().filter(|order| !new.orders.contains(order)).map(|order| {
-        let what = match order.measure {
-            Measure::Match { selector, action } => {
-                words::matches(&[Match { selector, action: action.unwrap_or(old.filter.action) }])
-            }
-            Measure::Step { step, .. } => step.to_string(),
-        };
-        let left = order.until.map(|until| format!(", with {} s left", until.ms_since(at).max(0) / 1000));
-        format!("; removed {what} by {}{}", order.by, left.unwrap_or_default())
-    });
-    removed.collect()
 }
 
 fn files_of(controller: &str) -> Actor {

@@ -36,7 +36,8 @@ impl Measure {
         Selector::for_classes(classes).map(move |selector| Self::Match { selector, action })
     }
 
-    fn as_match(self, by_row: Action) -> Option<Match> {
+    /// What it matches in a row with this action. A step matches nothing.
+    pub fn as_match(self, by_row: Action) -> Option<Match> {
         let Self::Match { selector, action } = self else { return None };
         Some(Match { selector, action: action.unwrap_or(by_row) })
     }

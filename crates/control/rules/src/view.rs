@@ -5,12 +5,12 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use floodwall_account::Account;
-use floodwall_model::{ClassSet, Limit, NodeName, Time, Volume};
+use floodwall_model::{Action, ClassSet, Limit, NodeName, Time, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::quiet::overall_limit;
-use crate::{Context, Decider, Held, Rule};
+use crate::{Context, Decider, Held, Override, Rule, sight};
 
 /// A withdrawn rule is listed for no longer than this, even if an edge has yet to remove it.
 const WITHDRAWING_MS: i64 = 10_000;
@@ -43,6 +43,8 @@ pub struct RuleView {
     pub held: Option<Held>,
     /// How many enforcers have its filter as it now is, and how many there are.
     pub edges: (usize, usize),
+    /// The wider rules that stop what its rate limits would let through.
+    pub overrides: Vec<Override>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +119,7 @@ impl Decider {
             quiet_seconds: self.quiet_seconds(alert, context),
             held: None,
             edges: (0, self.edges.by_name.len()),
+            overrides: Vec::new(),
         }
     }
 
@@ -194,6 +197,10 @@ impl Decider {
             quiet_seconds: self.quiet_seconds(rule, context),
             held: self.held(rule),
             edges: (if rule.is_lifted() { 0 } else { having }, self.edges.by_name.len()),
+            overrides: match rule.filter.actions()[1] {
+                Action::Drop => Vec::new(),
+                _ => sight::overrides(context.ledger, rule.target(), rule.filter.matches()),
+            },
         }
     }
 }

@@ -106,6 +106,7 @@ fn review(review: Review) -> Result<()> {
         Mitigation::Divert => "The block would divert its traffic to a scrubbing centre.".into(),
         Mitigation::Blackhole => "The block would be a blackhole, which drops all of its traffic.".into(),
     })?;
+    review.overridden.iter().try_for_each(|why| output::line(format!("But {why}.")))?;
     hits.iter().try_for_each(|hits| output::line(in_words(hits)))?;
     spares(&except)?;
     if let Some(until) = review.suppressed_until {

@@ -177,6 +177,7 @@ pub(crate) fn state(rule: &Rule) -> String {
         None => rule.live.as_ref().is_some_and(|live| live.unconfirmed).then(|| "unconfirmed".into()),
     });
     words.extend((!rule.still_dropped.is_empty()).then(|| "still dropped".into()));
+    words.extend(rule.live.iter().filter(|it| !it.overridden.is_empty()).map(|_| "overridden".into()));
     words.join(", ")
 }
 
@@ -196,7 +197,8 @@ fn note(rule: &Rule) -> String {
     let senders = Vec::from_iter(rule.top_sources.iter().take(3).map(|source| &*source.key));
     let senders = (!senders.is_empty()).then(|| format!("top sources: {}", senders.join(", ")));
     let notes = [first, senders, expiry, hits, mimic, suppression].into_iter().flatten();
-    notes.chain(rule.still_dropped.clone()).collect::<Vec<_>>().join("; ")
+    let overridden = rule.live.iter().flat_map(|it| it.overridden.clone());
+    notes.chain(overridden).chain(rule.still_dropped.clone()).collect::<Vec<_>>().join("; ")
 }
 
 /// Such as `3.2× syn`, `1.5 to 2.5× host` or `≥ 1.5× host`.

@@ -7,7 +7,9 @@ use ipnet::IpNet;
 
 use crate::policy::{self, Permit};
 use crate::verdict::alert_only;
-use crate::{Block, Change, EndedBy, Ledger, Measure, Order, Origin, Refusal, Rule, Withdrawal, order};
+use crate::{
+    Block, Change, EndedBy, Ledger, Measure, Order, Origin, Refusal, Rule, Sight, Withdrawal, order,
+};
 
 /// The most orders in one rule. Overlapping rate limits take more routes than they are.
 pub(crate) const MOST_ORDERS: usize = 32;
@@ -23,17 +25,13 @@ impl Ledger {
     ) -> Result<(Permit<'a>, Filter, Vec<Order>), Refusal> {
         let permit =
             policy::permit(plan, block.target).map_err(|why| Refusal::Forbidden(block.target, why))?;
+        Sight { ledger: self, permit: &permit, at }.check(block.revision, &block.measures)?;
         block.measures.iter().try_for_each(|measure| self.check(*measure, &permit))?;
         let (rule, by_row) = (self.rule(permit.target), permit.row.action);
         if block.measures.is_empty() {
             return Err(Refusal::MatchesNothing);
         } else if rule.is_none() && self.rules.len() >= plan.policy.budget as usize {
             return Err(Refusal::Budget(plan.policy.budget));
-        }
-        match rule {
-            Some(rule) => rule.check_revision(block.revision)?,
-            None if block.revision > Some(0) => return Err(Refusal::Outdated(permit.target)),
-            None => {}
         }
 
         let until = block.lasts_seconds.map(|seconds| at.plus_ms(i64::from(seconds) * 1000));
@@ -169,14 +167,21 @@ impl Ledger {
         self.hold_for_inner_rows(target, plan);
     }
 
-    pub(super) fn withdraw(&mut self, withdrawal: &Withdrawal, at: Time) -> Result<Arc<Rule>, Refusal> {
+    pub(super) fn withdraw(
+        &mut self,
+        withdrawal: &Withdrawal,
+        at: Time,
+        plan: &Plan,
+    ) -> Result<Arc<Rule>, Refusal> {
         let by = EndedBy::Operator {
             by: withdrawal.by.clone(),
             comment: withdrawal.comment.clone(),
             suppressed_until: at.plus_ms(i64::from(withdrawal.suppress_seconds) * 1000),
         };
         let rule = self.rules().find(|rule| *rule.id() == withdrawal.id);
-        rule.iter().try_for_each(|rule| rule.check_revision(withdrawal.revision))?;
+        if let Some(permit) = rule.and_then(|rule| policy::permit(plan, rule.target()).ok()) {
+            Sight { ledger: self, permit: &permit, at }.check(withdrawal.revision, &[])?;
+        }
         (rule.map(|rule| rule.target()))
             .and_then(|target| self.end(target, at, by))
             .ok_or_else(|| Refusal::NoSuchRule(withdrawal.id.clone()))
@@ -196,15 +201,5 @@ impl Rule {
     /// Its revision, or in place of zero a number that tells it from no rule and from any later one.
     pub fn exact_revision(&self) -> u64 {
         self.revision.max(self.first_version)
-    }
-
-    /// Refuses an operator who has not seen what another has since done to it.
-    fn check_revision(&self, seen: Option<u64>) -> Result<(), Refusal> {
-        match self.orders.iter().max_by_key(|order| order.since) {
-            _ if seen.is_none_or(|seen| [self.revision, self.exact_revision()].contains(&seen)) => Ok(()),
-            Some(newest) => Err(Refusal::Revised { id: self.id().clone(), by: newest.by.clone() }),
-            None if seen == Some(0) => Ok(()),
-            None => Err(Refusal::Outdated(self.target())),
-        }
     }
 }

@@ -14,6 +14,7 @@ mod provisional;
 mod quiet;
 mod replication;
 mod returning;
+mod reviews;
 mod rig;
 mod shares;
 mod start;

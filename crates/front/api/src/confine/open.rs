@@ -23,7 +23,7 @@ const RULE: &str = "id target customer direction top_sources incident mitigation
     rate_limit_bps state simulated lifted origin dropped_by level crossed crossed_limit measured measured_load \
     detected_at acknowledged_at installed_at ended_at suppressed_until";
 const LIVE: &str = "live attack_id limit seen seen_complete dropping dropping_complete offered offered_at_most load \
-    load_at_most load_limit load_limit_name dropped quiet_seconds hold_seconds unconfirmed";
+    load_at_most load_limit load_limit_name dropped quiet_seconds hold_seconds unconfirmed overridden";
 const TOTALS: &str = "totals peak peak_at_most volume volume_at_most dropped dropped_complete flood_from flood_seconds \
     flood_seconds_at_most complete answers from until rule_id stopped";
 const STORY: &str = "span_end timeline at what changes_filter classes source_asns source_countries source_networks \

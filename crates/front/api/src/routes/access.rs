@@ -6,11 +6,13 @@ use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use floodwall_attacks::network_in;
+use floodwall_config::words;
 use floodwall_controller::{Actor, Deed, Entry, Holding, Terms};
-use floodwall_model::{Customers, Epoch, Privilege, Selector, Time};
+use floodwall_model::{Action, Customers, Epoch, Match, Privilege, Selector, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::plans::diff::UNNAMED;
 use super::rules::overlap;
 use super::{json, most};
 use crate::auth::{FOLDER_NAMES, NAMED_PREFIX};
@@ -203,7 +205,8 @@ pub(super) struct AuditQuery {
     /// Only this action, such as `block`, `withdraw`, `pause` or `reload`.
     action: Option<String>,
     /// Only entries whose action, subject or comment holds this text, in any letter case. An address or a network finds
-    /// those that overlap it, and a customer's name also finds those on the addresses that it has now.
+    /// those that overlap it, and a customer's name also finds those on the addresses that it has now, and the reloads
+    /// of too many customers to name.
     q: Option<String>,
     /// Only entries from this Unix second on.
     from: Option<Epoch>,
@@ -262,15 +265,16 @@ fn search(
     customers: &Customers,
 ) -> Audit {
     let text = query.q.unwrap_or_default().trim().to_lowercase();
-    // A reflection's port is logged by its name.
-    let selector = format!("udp src-port {text}").parse::<Selector>().ok();
-    let signature =
-        Selector::whole_classes(selector.into_iter()).signatures().next().map(|it| it.to_string());
+    // A match is logged in its shortest form, and a reflection's port by its name.
+    let selector = text.parse::<Selector>().or_else(|_| format!("udp src-port {text}").parse()).ok();
+    let logged = selector.map(|selector| words::matches(&[Match { selector, action: Action::Drop }]));
+    let is_a_name = customers.rows().iter().any(|row| row.customer.to_lowercase() == text);
     let mut found = all.filter(|entry| {
         query.by.as_ref().is_none_or(|by| is_by(entry, by.trim()))
             && query.action.as_ref().is_none_or(|action| entry.action.eq_ignore_ascii_case(action))
             && (finds(&text, entry, customers)
-                || signature.as_ref().is_some_and(|it| entry.subject.contains(it)))
+                || logged.as_ref().is_some_and(|it| entry.subject.contains(it))
+                || (is_a_name && entry.subject.ends_with(UNNAMED)))
             && (query.from.unwrap_or(Epoch::MIN)..query.to.unwrap_or(Epoch::MAX)).contains(&entry.at.epoch())
             && query.before.is_none_or(|before| entry.number < before)
     });
@@ -287,9 +291,14 @@ mod tests {
     #[test]
     fn an_entry_is_found_by_a_proxys_user_and_by_the_port_of_its_signature() {
         let entry = json!({ "number": 1, "at": 0, "by": "ana via sso", "action": "block", "subject": "memcached", "comment": "" });
-        for (field, text, count) in
-            [("by", "ana", 1), ("q", "Ana", 1), ("q", "11211", 1), ("by", "an", 0), ("q", "123", 0)]
-        {
+        for (field, text, count) in [
+            ("by", "ana", 1),
+            ("q", "Ana", 1),
+            ("q", "11211", 1),
+            ("q", "udp src-port 11211", 1),
+            ("by", "an", 0),
+            ("q", "123", 0),
+        ] {
             let all = std::iter::once(from_value::<Entry>(entry.clone()).unwrap().into());
             let found = search(all, from_value(json!({ field: text })).unwrap(), &Vec::new().into());
             assert_eq!(found.entries.len(), count, "{field}={text}");

@@ -2,7 +2,6 @@
 
 use std::num::NonZeroU32;
 
-use floodwall_config::words;
 use floodwall_model::{Action, Class, ClassSet, JsonMatch, Match, Mitigation, Privilege, Protocol};
 use floodwall_rules::{Block, Measure};
 use serde::{Deserialize, Serialize};
@@ -47,8 +46,8 @@ pub struct NewRule {
     /// Take the place of what operators have asked for on the target, even if that unblocks some traffic.
     #[serde(default)]
     pub replace: bool,
-    /// The `revision` of the target's rule as it was seen, or 0 if it had none. If that rule has ended, or an operator has
-    /// changed the target's rule since, the request is refused.
+    /// The `revision` of a review. The request is refused if what that showed has changed. That of the target's rule, or 0
+    /// if it had none, checks only that the rule has not ended and that no operator has changed it.
     pub revision: Option<u64>,
 }
 
@@ -99,17 +98,4 @@ fn read(value: &Value) -> Result<Match, Box<dyn std::error::Error>> {
         Value::String(text) => Match { selector: text.parse()?, action: Action::Drop },
         object => Match::try_from(&JsonMatch::deserialize(object)?)?,
     })
-}
-
-/// For the audit log.
-pub(super) fn in_words(block: &Block) -> String {
-    let matches = block.measures.iter().filter_map(|measure| match *measure {
-        Measure::Match { selector, action } => Some(Match { selector, action: action.unwrap_or_default() }),
-        Measure::Step { .. } => None,
-    });
-    let what = match block.measures[..] {
-        [Measure::Step { step, .. }] => step.to_string(),
-        _ => words::matches(&Vec::from_iter(matches)),
-    };
-    block.lasts_seconds.into_iter().fold(what, |what, seconds| format!("{what}, for {seconds} s"))
 }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use floodwall_attacks::{Attacks, Present};
 use floodwall_controller::Handle;
 use floodwall_model::{Action, Level, NodeName, Time, Volume};
-use floodwall_rules::{Context, Decider, Ledger, RuleView, State};
+use floodwall_rules::{Context, Decider, Ledger, RuleView, State, wider_rules};
 use ipnet::IpNet;
 
 use super::rule::{Live, Rate, Rule, Stage, known, limit_name};
@@ -87,6 +87,7 @@ impl Moment {
                 edges_unreachable: Some(self.unreachable.len()),
                 edges_total: Some(view.edges.1),
                 unconfirmed: !rule.is_alert() && edges_installed == 0 && !self.unreachable.is_empty(),
+                overridden: view.overrides.iter().map(ToString::to_string).collect(),
             }
         });
         Rule { state, installed_at: view.installed_at, live, ..Rule::recorded(rule) }
@@ -105,18 +106,14 @@ impl Moment {
         if rule.is_alert() {
             return Vec::new();
         }
-        let overlaps = |other: &&std::sync::Arc<floodwall_rules::Rule>| {
-            !other.filter.except.iter().any(|spared| spared.contains(&target))
-                && other.target() != target
-                && ending.is_none_or(|ending| other.first_version <= ending.version)
-        };
-        let wider =
-            std::iter::successors(target.supernet(), IpNet::supernet).filter_map(|net| ledger.rule(net));
-        let mut reasons: Vec<_> = (wider.filter(overlaps).map(|other| Rule::recorded(other)))
+        let stood =
+            |other: &&floodwall_rules::Rule| ending.is_none_or(|it| other.first_version <= it.version);
+        let mut reasons: Vec<_> = (wider_rules(ledger, target).filter(stood).map(Rule::recorded))
             .map(|other| format!("rule {} on {} still stops {}", other.id, other.target, other.matches()))
             .collect();
         if target.prefix_len() < target.max_prefix_len() {
-            let inside = ledger.rules().filter(|other| target.contains(&other.target())).filter(overlaps);
+            let inside = ledger.rules().map(|other| &**other).filter(stood);
+            let inside = inside.filter(|other| other.target() != target && target.contains(&other.target()));
             let inside: Vec<_> = inside.map(|other| other.target()).collect();
             reasons.extend((!inside.is_empty()).then(|| format!("the rules on {} stay", some_of(&inside))));
         }

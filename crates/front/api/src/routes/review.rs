@@ -5,7 +5,7 @@ use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use floodwall_config::words;
 use floodwall_model::{ClassSet, Mitigation, Privilege, Selector, Time};
-use floodwall_rules::{Block, Context, Measure, Refusal};
+use floodwall_rules::{Block, Context, Measure, Refusal, Sight};
 use floodwall_wire::query::Shapes;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -41,8 +41,12 @@ pub struct Review {
     pub except: Vec<IpNet>,
     /// The rule that the target has now, which the block would take over.
     pub existing: Option<Rule>,
-    /// Send it with the block, which is then refused if that rule has ended or an operator has changed the target's rule.
+    /// Send it with the block, which is then refused if the rule, the owner, the row's action, the suppression or
+    /// `overridden` has changed. In answer to a `GET`, it stands for every wider rule.
     pub revision: u64,
+    /// Each says how a wider rule would stop traffic that a rate limit of the request's lets through.
+    #[serde(default)]
+    pub overridden: Vec<String>,
     /// Until then floods on the target raise only an alert, with the block or without it.
     #[schema(value_type = Option<i64>)]
     pub suppressed_until: Option<Time>,
@@ -57,7 +61,7 @@ pub(super) async fn review(
     Query(query): Query<ReviewQuery>,
 ) -> Result<Json<Review>, Error> {
     let block = Block::new(network(&query.target)?, ClassSet::ALL, None, "");
-    Ok(Json(outcome(&api, &block, true).await?))
+    Ok(Json(outcome(&api, &block, true, None).await?))
 }
 
 /// The same for a whole request to `POST /rules`, which is refused here if it would be there. It changes nothing.
@@ -70,7 +74,7 @@ pub(super) async fn try_out(
 ) -> Result<Json<Review>, Error> {
     let new: NewRule = json(&body)?;
     let block = new.block(privilege)?;
-    let mut review = outcome(&api, &block, new.replace).await?;
+    let mut review = outcome(&api, &block, new.replace, Some(&block.measures)).await?;
     if review.mitigation != Mitigation::Blackhole && new.mitigation == Mitigation::Filter {
         let selectors = block.measures.iter().filter_map(|measure| match measure {
             Measure::Match { selector, .. } => Some(*selector),
@@ -118,16 +122,24 @@ fn has_other_flood(api: &Api, target: IpNet) -> bool {
     })
 }
 
-async fn outcome(api: &Api, block: &Block, replaces: bool) -> Result<Review, Error> {
+/// `asked` is `None` if only the target is reviewed.
+async fn outcome(
+    api: &Api,
+    block: &Block,
+    replaces: bool,
+    asked: Option<&[Measure]>,
+) -> Result<Review, Error> {
     let review = api.controller.read(|_, Context { ledger, plan, now, .. }| {
         let (permit, filter, _) = ledger.review(block, replaces, now, plan)?;
+        let sight = Sight { ledger, permit: &permit, at: now };
         Ok::<_, Refusal>(Review {
             target: permit.target,
             owner: Prefix::new(permit.row, plan),
             mitigation: filter.step(),
             matches_text: words::matches(&filter.shown_matches()),
             existing: ledger.rule(permit.target).map(|rule| Rule::recorded(rule)),
-            revision: ledger.rule(permit.target).map_or(0, |rule| rule.exact_revision()),
+            revision: sight.revision(asked),
+            overridden: sight.overrides(&block.measures).iter().map(ToString::to_string).collect(),
             suppressed_until: ledger.suppressed_until(permit.target, now),
             except: permit.except.to_vec(),
             hits: None,

@@ -235,6 +235,9 @@ pub struct Live {
     pub edges_total: Option<usize>,
     /// No enforcer in reach has its filter, and some cannot be reached.
     pub unconfirmed: bool,
+    /// Each says how a wider rule stops traffic that one of its rate limits would let through.
+    #[serde(default)]
+    pub overridden: Vec<String>,
 }
 
 impl Rule {

@@ -12,7 +12,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::new_rule::{self, NewRule};
+use super::new_rule::NewRule;
 use super::present::Moment;
 use super::rule::{Rule, Story};
 use super::{attacks, json, most, network};
@@ -246,9 +246,7 @@ pub(super) async fn block(
     let new: NewRule = json(&body)?;
     let (by, comment) = remarks(&actor, new.by.clone(), new.comment.clone())?;
     let block = Block { by, comment, ..new.block(privilege)? };
-    let subject =
-        new_rule::in_words(&block) + if new.replace { ", replacing all earlier orders" } else { "" };
-    let deed = deed(&actor, "block", subject, &block.by, &block.comment);
+    let deed = deed(&actor, "block", String::new(), &block.by, &block.comment);
     command(&api, deed, if new.replace { Command::Replace(block) } else { Command::Block(block) }).await
 }
 
@@ -257,7 +255,7 @@ pub(super) async fn block(
 pub(super) struct WithdrawalQuery {
     /// For how long floods on the target then raise only an alert. By default 300, or the rest of a longer suppression.
     suppress_seconds: Option<u32>,
-    /// The rule's `revision` as it was seen. If an operator has changed the rule since, the withdrawal is refused.
+    /// The `revision` of the rule, or of a review of its target. If what that stands for has changed, the withdrawal is refused.
     revision: Option<u64>,
     /// On whose behalf. The token's own name is always recorded too.
     by: Option<String>,

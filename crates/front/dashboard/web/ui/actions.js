@@ -15,7 +15,7 @@ const SUPPRESSIONS = {
 
 /**
  * @param {string} title @param {string} verb the confirming button's label
- * @param {Child} content @param {(form: FormData) => Promise<unknown>} act
+ * @param {Child} content @param {(form: FormData, isOpen: () => boolean) => Promise<unknown>} act
  * @param {boolean} [isReading] `act` changes nothing
  */
 export function confirm(title, verb, content, act, isReading = false) {
@@ -33,7 +33,7 @@ export function confirm(title, verb, content, act, isReading = false) {
     event.preventDefault();
     submit.toggleAttribute("disabled", true);
     try {
-      await once(() => act(new FormData(form)));
+      await once(() => act(new FormData(form), () => dialog.open));
       dialog.close();
     } catch (error) {
       const isRefused = error instanceof Refusal && error.status < 500;
@@ -61,6 +61,11 @@ function hindrance(isPaused = live.pulse?.tally?.paused) {
 
 /** @param {Rule} rule */
 export async function askToWithdraw(rule) {
+  // The review comes first, so that its revision stands for all that is shown.
+  /** @type {Review | null} */
+  const review = await call("GET", "rules/review", { target: rule.target }).catch(() => null);
+  const isSame = review?.existing?.id === rule.id && review.existing.revision === rule.revision;
+  const [customer, revision] = isSame ? [review.owner.customer, review.revision] : [rule.customer, rule.revision];
   /** @type {string[]} */
   const remaining = await call("GET", `rules/${encodeURIComponent(rule.id)}`).then(
     (/** @type {Story} */ story) => story.would_still_drop,
@@ -75,7 +80,7 @@ export async function askToWithdraw(rule) {
       null,
       remaining.length > 0 ? "This ends the rule for " : "Every edge will let traffic to ",
       h("strong", null, target(rule.target)),
-      ` of ${rule.customer}`,
+      ` of ${customer}`,
       remaining.length > 0
         ? ", but not all of its traffic will flow again:"
         : " through again, flood or no flood.",
@@ -88,7 +93,7 @@ export async function askToWithdraw(rule) {
   confirm(`Withdraw the rule on ${target(rule.target)}?`, "Withdraw", content, (form) =>
     call("DELETE", `rules/${encodeURIComponent(rule.id)}`, {
       suppress_seconds: form.get("seconds") === "300" ? undefined : `${form.get("seconds")}`,
-      revision: rule.revision,
+      revision,
       comment: `${form.get("comment")}`,
     }),
   );

@@ -58,6 +58,8 @@ export function askToBlock(network) {
     matches.hidden = isStep(chosen);
     protocols.hidden = matches.hidden || /** @type {HTMLTextAreaElement} */ (text).value.trim() !== "";
     rate.hidden = chosen !== "limit";
+    // A browser refuses a form for a hidden field's value, and cannot show why.
+    rate.querySelector("input")?.toggleAttribute("disabled", rate.hidden);
   };
   action.oninput = text.oninput = showWhatApplies;
   showWhatApplies();
@@ -66,7 +68,7 @@ export function askToBlock(network) {
     h("label", null, "Address or network", address),
     [protocols, matches, action, rate, choiceField("Lasts", "seconds", SPANS), reasonField()],
   ];
-  const ask = () => confirm("Block by hand", "Review…", content, (form) => review(request(form), ask), true);
+  const ask = () => confirm("Block by hand", "Review…", content, (form, isWanted) => review(request(form), ask, isWanted), true);
   ask();
 }
 
@@ -96,11 +98,15 @@ function request(form) {
   };
 }
 
-/** @param {NewRule} rule @param {() => void} askAgain opens the form as it was left */
-async function review(rule, askAgain) {
+/**
+ * @param {NewRule} rule @param {() => void} askAgain opens the form as it was left
+ * @param {() => boolean} isWanted false once the form has been cancelled
+ */
+async function review(rule, askAgain, isWanted) {
   // As a replacement it is not refused for what the target has already, which the dialog offers to replace.
   /** @type {Review} */
   const reviewed = await call("POST", "rules/review", {}, { ...rule, replace: true });
+  if (!isWanted()) return;
   const { owner, mitigation, except, existing, revision, suppressed_until: until } = reviewed;
   const spared = [
     ...except.slice(0, MOST_SPARED).map(target),
@@ -127,6 +133,7 @@ async function review(rule, askAgain) {
         ? `. That ends after ${duration(1000 * rule.expires_in_s)}.`
         : ". The rule stays until it is withdrawn.",
     ),
+    reviewed.overridden.map((why) => h("p.bad", null, `But ${why}, and the stricter rule wins.`)),
     reviewed.hits && hitShares(reviewed.hits),
     except.length > 0 &&
       h("p", null, `It spares ${spared.join(", ")}: other customers' or never-block ranges.`),

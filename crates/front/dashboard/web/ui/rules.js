@@ -30,6 +30,7 @@ export function ruleState(rule) {
     blackhole: "blackholed",
   };
   if (rule.live?.unconfirmed) return state("warn", "unknown");
+  if (rule.live?.overridden.length) return state("warn", "overridden");
   if (rule.simulated) {
     return state("warn", `${done[rule.mitigation]} (${rule.simulated === "all" ? "" : "partly "}simulated)`);
   }
@@ -149,6 +150,7 @@ export function outlook(rule) {
   if (!live)
     return words([ended_because, ...was, ...suppression, ...still_dropped].filter(Boolean).join("; "));
   if (origin === "alert") return words([...suppression, reason].join("; "));
+  if (live.overridden.length > 0) return words(live.overridden.join("; "));
   const which = rule.orders?.some((order) => order.expires_at !== expires_at) ? "its longest order " : "";
   if (origin === "operator")
     return words(

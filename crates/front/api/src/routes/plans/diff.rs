@@ -11,6 +11,9 @@ use utoipa::ToSchema;
 
 /// An answer lists no more than this, whatever the request's limit.
 const MOST_LISTED: usize = 10_000;
+/// An entry of the audit log names so many customers, and ends with these words if there are others.
+const MOST_NAMED: usize = 20;
+pub(in crate::routes) const UNNAMED: &str = "more customers";
 
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Differences {
@@ -19,6 +22,9 @@ pub struct Differences {
     pub changed: usize,
     /// The policy, routers and nodes, and then the rows. It may be shorter than the counts say.
     pub differences: Vec<Difference>,
+    /// Those who gain, lose or change a row.
+    #[serde(skip)]
+    customers: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -56,9 +62,23 @@ impl Differences {
         }
         let (old, new) = (old.customers.rows().iter(), new.customers.rows());
         for pair in old.merge_join_by(new, |old, new| old.prefix.cmp(&new.prefix)) {
+            if !matches!(pair, EitherOrBoth::Both(old, new) if old == new) {
+                let (old, new) = pair.clone().left_and_right();
+                all.customers.extend(old.into_iter().chain(new).map(|row| row.customer.clone()));
+            }
             all.note(pair, limit, describe);
         }
         all
+    }
+
+    /// The counts, and whose rows they are.
+    pub(in crate::routes) fn for_audit(&self) -> String {
+        let named = self.customers.iter().take(MOST_NAMED).join(", ");
+        match self.customers.len() {
+            0 => self.to_string(),
+            ..=MOST_NAMED => format!("{self}; rows of {named}"),
+            count => format!("{self}; rows of {named} and {} {UNNAMED}", count - MOST_NAMED),
+        }
     }
 
     pub fn total(&self) -> usize {

@@ -167,9 +167,9 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
     let alert_only = draft.plan().policy.alert_only;
     let subject = match differences.total() {
         0 => "only notes or settings outside the plan".into(),
-        _ if alert_only == now.plan.policy.alert_only => differences.to_string(),
-        _ if alert_only => format!("blocking turned off (alert_only); {differences}"),
-        _ => format!("blocking turned on; {differences}"),
+        _ if alert_only == now.plan.policy.alert_only => differences.for_audit(),
+        _ if alert_only => format!("blocking turned off (alert_only); {}", differences.for_audit()),
+        _ => format!("blocking turned on; {}", differences.for_audit()),
     };
     let reloaded =
         commit(&api, Deed::new(&actor, action, subject), draft, differences, now.version, query.limit)

@@ -94,7 +94,7 @@ async fn attempt(
     if let Some(removal) = plan.removal.filter(|_| !query.allow_removal) {
         return Err(unconfirmed(&removal));
     }
-    let deed = Deed::new(actor, "sync", &plan.differences);
+    let deed = Deed::new(actor, "sync", plan.differences.for_audit());
     Ok(Synced { plan: commit(api, deed, draft, plan.differences, seen, query.limit).await?, notes })
 }
 

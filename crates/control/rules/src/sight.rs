@@ -1,0 +1,115 @@
+//! What a review shows of a target, and the check that a change still meets just that.
+//!
+//! A review hands out a digest of what it showed, as its `revision`. The ledger takes the digest again as it applies the
+//! change, so nothing can come between the check and the change.
+
+use std::fmt;
+
+use floodwall_model::{Action, Match, Mitigation, RuleId, Time};
+use ipnet::IpNet;
+use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::policy::{self, Permit};
+use crate::{Ledger, Measure, Refusal, Rule};
+
+/// This bit tells a review's revision from a rule's. Both are exact as JavaScript numbers.
+const OF_REVIEW: u64 = 1 << 52;
+/// These bits are the rule's own revision's, so that a refusal can name the operator who has changed it.
+const OF_RULE: u64 = (1 << 20) - 1;
+
+/// A wider rule that stops some of what a rate limit is meant to let through.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Override {
+    pub rule: RuleId,
+    pub target: IpNet,
+    pub limited: Match,
+    pub action: Action,
+    /// It hits every packet of `limited`.
+    pub is_whole: bool,
+}
+
+impl fmt::Display for Override {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let verb = if self.action == Action::Drop { "drops" } else { "has a lower limit for" };
+        let part = if self.is_whole { "all" } else { "some" };
+        write!(f, "the rule on {} {verb} {part} of {}", self.target, self.limited.selector)
+    }
+}
+
+/// A target, as an operator who is about to change its rule sees it.
+pub struct Sight<'a> {
+    pub ledger: &'a Ledger,
+    pub permit: &'a Permit<'a>,
+    pub at: Time,
+}
+
+/// The rules around a target that do not spare it, the narrowest first.
+pub fn wider_rules(ledger: &Ledger, target: IpNet) -> impl Iterator<Item = &Rule> {
+    let around = std::iter::successors(target.supernet(), IpNet::supernet).filter_map(|net| ledger.rule(net));
+    around.map(|rule| &**rule).filter(move |rule| !policy::is_spared(&rule.filter.except, target))
+}
+
+/// For each of some matches on a target, the wider rule that takes the most from it. Where matches overlap, the stricter wins.
+pub fn overrides(ledger: &Ledger, target: IpNet, matches: impl Iterator<Item = Match>) -> Vec<Override> {
+    let strongest = |limited: Match| {
+        let all = wider_rules(ledger, target).flat_map(|rule| {
+            let stricter = rule.filter.shown_matches().into_iter().filter(move |it| {
+                it.action.allowed_bps() < limited.action.allowed_bps()
+                    && it.selector.and(limited.selector).is_some()
+            });
+            stricter.map(move |it| Override {
+                rule: rule.id().clone(),
+                target: rule.target(),
+                limited,
+                action: it.action,
+                is_whole: it.holds(limited),
+            })
+        });
+        all.min_by_key(|it| (!it.is_whole, it.action.allowed_bps()))
+    };
+    matches.filter(|it| it.action != Action::Drop).filter_map(strongest).collect()
+}
+
+impl Sight<'_> {
+    /// The wider rules that would override some orders.
+    pub fn overrides(&self, asked: &[Measure]) -> Vec<Override> {
+        let matches = asked.iter().filter_map(|it| it.as_match(self.permit.row.action));
+        overrides(self.ledger, self.permit.target, matches)
+    }
+
+    /// The revision of a review of some orders, or of the target alone. What floods add to its own rule is no part of it.
+    pub fn revision(&self, asked: Option<&[Measure]>) -> u64 {
+        let Self { ledger, permit: Permit { target, row, except }, at } = *self;
+        let of_rule = |it: &Rule| (it.id().clone(), it.exact_revision(), it.filter.step(), it.filter.action);
+        let rule = ledger.rule(*target);
+        let steps = [Mitigation::Divert, Mitigation::Blackhole].map(|it| ledger.abilities().has(it));
+        let owner = (&row.customer, row.prefix, row.action, row.escalation, steps, &except[..]);
+        let wider = asked.map(|it| self.overrides(it));
+        let wider = wider.ok_or_else(|| Vec::from_iter(wider_rules(ledger, *target).map(of_rule)));
+        let shown = (target, owner, rule.map(|it| of_rule(it)), ledger.suppressed_until(*target, at), wider);
+        let digest = xxh3_64(&postcard::to_stdvec(&shown).expect("replicated types have a postcard form"));
+        OF_REVIEW | (digest % OF_REVIEW) & !OF_RULE | rule.map_or(0, |it| it.exact_revision() & OF_RULE)
+    }
+
+    /// Refuses a change whose operator saw something else. `seen` is the revision of a review, or of the rule alone.
+    pub(crate) fn check(&self, seen: Option<u64>, asked: &[Measure]) -> Result<(), Refusal> {
+        let (target, Some(seen)) = (self.permit.target, seen) else { return Ok(()) };
+        let (rule, is_of_review) = (self.ledger.rule(target), seen >= OF_REVIEW);
+        let newest = rule.and_then(|rule| rule.orders.iter().max_by_key(|order| order.since));
+        let is_same_rule = match rule {
+            _ if is_of_review => seen & OF_RULE == rule.map_or(0, |it| it.exact_revision() & OF_RULE),
+            Some(rule) if [rule.revision, rule.exact_revision()].contains(&seen) => true,
+            _ => seen == 0 && newest.is_none(),
+        };
+        match rule.zip(newest) {
+            Some((rule, newest)) if !is_same_rule => {
+                Err(Refusal::Revised { id: rule.id().clone(), by: newest.by.clone() })
+            }
+            _ if !is_same_rule && seen & OF_RULE > 0 => Err(Refusal::Outdated(target)),
+            _ if is_of_review && [Some(asked), None].iter().any(|it| self.revision(*it) == seen) => Ok(()),
+            _ if !is_of_review && is_same_rule => Ok(()),
+            _ => Err(Refusal::Unreviewed(target)),
+        }
+    }
+}
