@@ -170,6 +170,7 @@ type Makeup = Record<Facet, Share[]> & {
     at: number;
     samples: number;
     margin: number;
+    rates_complete: boolean;
     complete: boolean;
     others: Partial<Record<Facet, number>>;
     unknown: Partial<Record<Facet, number>>;

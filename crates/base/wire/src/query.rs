@@ -111,6 +111,8 @@ pub struct Glimpse {
     pub rates: Vec<ShapeRate>,
     /// No router or collector is missing from it.
     pub is_whole: bool,
+    /// As in [`Shapes`]. An onset has none.
+    pub usual: Option<Vec<ShapeRate>>,
 }
 
 /// A random draw from a prefix's exported traffic, weighted to stand for all of it. The rows inside it are left out.

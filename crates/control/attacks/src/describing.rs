@@ -1,15 +1,16 @@
 //! Sums up some samples of a target's traffic as the description of its flood.
 //!
-//! The flood is what its rule matches, or its alert would. A few hundred samples cannot tell one light part from another,
-//! so only the parts that stand out are named.
+//! The flood is what the automatic matches of its rule or alert hit. An operator's order may be on the service, so it adds
+//! only traffic that has risen. A few hundred samples cannot tell one light part from another, so only
+//! the parts that stand out are named.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use floodwall_model::{Blend, Filter, Fragment, Headers, Protocol, Selector, Time, Volume, routers};
+use floodwall_model::{Blend, Filter, Fragment, Headers, Limit, Protocol, Selector, Time, Volume, routers};
 use floodwall_rules::{Description, Facet, Part, Parts};
-use floodwall_wire::query::Glimpse;
+use floodwall_wire::query::{Glimpse, ShapeRate};
 use ipnet::IpNet;
 
 use crate::atlas::Home;
@@ -29,18 +30,42 @@ struct Sample {
     volume: Volume,
 }
 
-/// `None` if the filter matches none of the samples.
+/// Traffic that is less than this many times the usual has no flood in it to speak of.
+pub const LEAST_RISE: f64 = 1.5;
+
+/// What hits a rule's flood. Beside a proved flood, an order's rise must be over `limit` too, as a new service's is not.
+/// With `is_blind`, every order does if the usual traffic is not known.
+pub(crate) fn flood_selectors(
+    filter: &Filter,
+    glimpse: &Glimpse,
+    limit: Limit,
+    is_blind: bool,
+) -> Vec<Selector> {
+    let mut ordered = Vec::from_iter(filter.ordered().iter().map(|it| it.selector));
+    if ordered.is_empty() && filter.classes.is_empty() {
+        // An operator's diversion or blackhole takes everything.
+        ordered.extend(Selector::for_classes(floodwall_model::ClassSet::ALL));
+    }
+    let hit = |rates: &[ShapeRate], selector: &Selector| -> Volume {
+        rates.iter().filter(|it| may_be_hit(it.shape.headers(), selector)).map(|it| it.volume).sum()
+    };
+    ordered.retain(|selector| match &glimpse.usual {
+        Some(usual) => {
+            let [now, usual] = [&glimpse.rates, usual].map(|rates| hit(rates, selector));
+            !now.within(usual.times(LEAST_RISE)) && (filter.classes.is_empty() || limit.load(now) >= 1.0)
+        }
+        None => is_blind && filter.classes.is_empty(),
+    });
+    filter.matching().selectors().chain(ordered).collect()
+}
+
+/// `None` if the selectors hit none of the samples. Its rates are taken for lower bounds.
 pub(crate) fn describe(
     (glimpse, at): (&Glimpse, Time),
-    filter: &Filter,
+    selectors: &[Selector],
     routers: &routers::Settings,
     home_of: impl Fn(IpAddr) -> Home,
 ) -> Option<Description> {
-    let mut selectors = Vec::from_iter(filter.matches().map(|it| it.selector));
-    if selectors.is_empty() {
-        // An operator's diversion or blackhole takes everything.
-        selectors.extend(Selector::for_classes(floodwall_model::ClassSet::ALL));
-    }
     let all = Vec::from_iter(glimpse.rates.iter().filter_map(|rate| {
         let (headers, exporter, volume) = (rate.shape.headers(), rate.exporter, rate.volume);
         let home = || headers.src.map(&home_of).unwrap_or_default();
@@ -59,6 +84,7 @@ pub(crate) fn describe(
         samples: ((total.packets as f64).powi(2) / squares).round() as u32,
         is_whole: glimpse.is_whole,
         facets: facets(&all, routers),
+        is_full_rate: false,
     })
 }
 
@@ -170,8 +196,7 @@ fn finest<K: Ord>(
 
 #[cfg(test)]
 mod tests {
-    use floodwall_model::{ClassSet, Fingerprint};
-    use floodwall_wire::query::ShapeRate;
+    use floodwall_model::{ClassSet, Manual, ManualMatch, Matching};
 
     use super::*;
 
@@ -198,29 +223,41 @@ mod tests {
             exporter: Some([10, 0, 0, router].into()),
             volume: Volume { packets, bytes: 100 * packets },
         });
-        let selectors = vec![matching.parse().unwrap()];
-        let filter = Filter {
-            rule_id: "r".into(),
-            target: "198.18.0.7/32".parse().unwrap(),
-            classes: ClassSet::ALL,
-            fingerprint: Some(
-                Fingerprint {
-                    generation: 1,
-                    selectors,
-                    collateral: None,
-                    is_separable: true,
-                    only_adds: false,
-                }
-                .into(),
-            ),
-            manual: None,
-            except: Vec::new(),
-            action: Default::default(),
-            mitigation: Default::default(),
-            seniority: Default::default(),
+        let glimpse = Glimpse { rates: rates.collect(), is_whole: true, usual: None };
+        describe((&glimpse, Time(0)), &[matching.parse().unwrap()], &Default::default(), |_| Home::default())
+    }
+
+    #[test]
+    fn an_order_adds_to_a_flood_only_traffic_that_has_risen() {
+        let rates = |each: [u64; 3]| {
+            let rate = |(port, packets)| ShapeRate {
+                shape: udp(0, port, 99).into(),
+                exporter: None,
+                volume: Volume { packets, bytes: packets },
+            };
+            Vec::from_iter([123, 53, 443].into_iter().zip(each).map(rate))
         };
-        let glimpse = Glimpse { rates: rates.collect(), is_whole: true };
-        describe((&glimpse, Time(0)), &filter, &Default::default(), |_| Home::default())
+        let ports = |classes, usual: Option<_>, is_blind| {
+            let order = |text: &str| ManualMatch::new(text.parse().unwrap(), None, 1);
+            let matches = ["udp src-port 53", "udp src-port 443"].map(order).into();
+            let mut filter = Filter::dropping("r".into(), "198.18.0.7/32".parse().unwrap());
+            filter.manual = Some(Manual { matches, ..Manual::default() }.into());
+            filter.set_matching(Matching::new(classes, None));
+            let glimpse = Glimpse { rates: rates([600, 300, 150]), is_whole: true, usual: usual.map(rates) };
+            Vec::from_iter(
+                flood_selectors(&filter, &glimpse, Limit { pps: 200, bps: u64::MAX }, is_blind)
+                    .iter()
+                    .map(|it| it.to_string()[13..].to_owned()),
+            )
+        };
+        let ntp = floodwall_model::Class::Ntp.into();
+        assert_eq!(ports(ntp, Some([0, 300, 140]), true), ["123"]);
+        assert_eq!(ports(ntp, Some([0, 10, 140]), true), ["123", "53"]);
+        assert_eq!(ports(ntp, Some([0, 300, 0]), true), ["123"]);
+        assert_eq!(ports(ntp, None, true), ["123"]);
+        assert_eq!(ports(ClassSet::NONE, Some([0, 10, 140]), true), ["53"]);
+        assert_eq!(ports(ClassSet::NONE, None, true), ["53", "443"]);
+        assert!(ports(ClassSet::NONE, None, false).is_empty());
     }
 
     fn listed(description: &Description, facet: Facet) -> (Vec<(&str, u64)>, u64, u64) {

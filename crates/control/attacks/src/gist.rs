@@ -36,7 +36,7 @@ impl Gist {
     pub(crate) fn of(attack: &Attack, rule: &Rule) -> Self {
         let flooded = rule.evidence.as_ref().map(|proof| (rule.filter.classes | proof.classes).as_matched());
         Self {
-            incident: attack.incident.clone(),
+            incident: attack.incident.clone().or_else(|| attack.joined.clone()),
             is_alert: attack.is_alert,
             is_outbound: rule.is_outbound(),
             is_answered: !attack.answers.is_empty(),

@@ -1,7 +1,7 @@
 //! The leader's questions about where each flood comes from.
 //!
 //! A new flood is described from the samples that its replicas gathered to choose its matches, so collectors do nothing for
-//! it. Only a flood that was missed then, or has since grown, has them asked, and those take turns. All that a new leader
+//! it. They are asked about a flood that was missed then, has grown, or may have moved, and those take turns. All that a new leader
 //! needs to know is in the ledger.
 
 use std::collections::BTreeMap;
@@ -9,22 +9,25 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use floodwall_controller::{Handle, Shards};
-use floodwall_model::{RuleId, Time, Volume};
+use floodwall_model::{Limit, RuleId, Time};
 use floodwall_query::{Approach, Merit, Replicas};
 use floodwall_rules::{Attack, Command, Description, Rule};
 use floodwall_wire::query::{Glimpse, Reply, Request};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
-use crate::Atlas;
-use crate::describing::describe;
+use crate::describing::{describe, flood_selectors};
 use crate::driver::LISTEN_EVERY;
+use crate::following::{Trail, shows_full_rates};
 use crate::recorder::{BATCH, in_force};
+use crate::{Atlas, Present};
 
 /// How long after its detection a flood's onset is asked for. The replicas thin their samples later, and then forget them.
 const ONSET_AGE_MS: std::ops::Range<i64> = 1700..10_000;
 /// Until this long after a second's start, a replica cannot tell a collector that is current in it from one that is behind.
 const VOUCHED_MS: i64 = 2200;
+/// A later look is of the last three seconds, so only from this long after a proof has its flood filled them.
+const FILLED_MS: i64 = 4000;
 const ONSETS_AT_ONCE: usize = 64;
 /// The pause between two rounds of the floods that go on.
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(3);
@@ -32,6 +35,13 @@ const BETWEEN_ROUNDS: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_millis(400);
 /// How often a replica is asked while it waits for its collectors.
 const POLLS: usize = 20;
+
+/// Each has rounds of its own, so that no flood which lacks a description waits for those that have one.
+#[derive(Clone, Copy)]
+enum Reason {
+    Growth,
+    Move,
+}
 
 struct Inquirer<'a> {
     controller: &'a Handle,
@@ -43,7 +53,7 @@ pub(crate) async fn run(controller: &Handle, mut atlas: Atlas) {
     atlas.refresh();
     let inquirer =
         Inquirer { controller, replicas: Replicas::new(Shards(controller.clone())), atlas: atlas.into() };
-    tokio::join!(inquirer.follow_onsets(), inquirer.follow_growth());
+    tokio::join!(inquirer.follow_onsets(), inquirer.follow(Reason::Growth), inquirer.follow(Reason::Move));
 }
 
 /// When to ask for the onset of a flood.
@@ -83,33 +93,35 @@ impl Inquirer<'_> {
             let due = waiting.extract_if(..(now, RuleId::default()), |_, _| true);
             let due = due.filter(|(_, attack)| ONSET_AGE_MS.contains(&now.ms_since(attack.detected_at())));
             let rules = due.filter_map(|(_, attack)| {
-                let rule = self.rule_of(&attack).filter(|it| it.description.is_none())?;
+                let rule = self.rule_of(&attack)?;
                 let first = rule.evidence.as_ref().map(|it| it.span_end);
-                Some((rule, attack.later_flood.map(|it| it.span_end).or(first)?))
+                let proved = attack.later_flood.map(|it| it.span_end).or(first)?;
+                rule.description.as_ref().is_none_or(|it| it.at < proved).then_some((rule, proved))
             });
             let rules = Vec::from_iter(rules.take(ONSETS_AT_ONCE));
-            let glimpses = join_all(rules.into_iter().map(|(rule, proved)| self.onset(rule, proved))).await;
-            self.commit(glimpses.into_iter().flatten().collect()).await;
+            let onsets = join_all(rules.into_iter().map(|(rule, proved)| self.onset(rule, proved))).await;
+            self.commit(onsets.into_iter().flatten().collect()).await;
         }
     }
 
-    async fn onset(&self, rule: Arc<Rule>, proved: Time) -> Option<(Arc<Rule>, Glimpse, Time)> {
+    async fn onset(&self, rule: Arc<Rule>, proved: Time) -> Option<(Arc<Rule>, Description)> {
         let glimpse = self.ask(&rule, Some(proved)).await??;
-        Some((rule, glimpse, proved))
+        let description = self.describe(&rule, &glimpse, proved, false)?;
+        Some((rule, description))
     }
 
-    async fn follow_growth(&self) {
-        // What the account showed of each flood when the collectors were last asked about it.
-        let mut asked_at = BTreeMap::<RuleId, Volume>::new();
+    async fn follow(&self, reason: Reason) {
+        let mut trails = BTreeMap::<RuleId, Trail>::new();
         loop {
             sleep(BETWEEN_ROUNDS).await;
-            let (mut serial, earlier) = (0, std::mem::take(&mut asked_at));
+            let (mut serial, earlier) = (0, std::mem::take(&mut trails));
             while self.leads() {
                 let attacks = self.next_attacks(&mut serial, BATCH);
-                for rule in Vec::from_iter(attacks.iter().filter_map(|attack| self.rule_of(attack))) {
-                    let before = earlier.get(rule.id()).copied();
-                    let size = self.look_again(&rule, before.unwrap_or_default()).await.or(before);
-                    asked_at.extend(size.map(|size| (rule.id().clone(), size)));
+                for attack in &attacks {
+                    let Some(rule) = self.rule_of(attack) else { continue };
+                    let mut trail = earlier.get(&attack.id).copied().unwrap_or_default();
+                    self.look_again(rule, &mut trail, reason).await;
+                    trails.insert(attack.id.clone(), trail);
                 }
                 if attacks.len() < BATCH {
                     break;
@@ -119,19 +131,35 @@ impl Inquirer<'_> {
         }
     }
 
-    /// Describes a flood that has outgrown both its description and `before`. Returns its size if it has.
-    async fn look_again(&self, rule: &Arc<Rule>, before: Volume) -> Option<Volume> {
-        let now = self.controller.now();
+    /// A look that fails leaves the trail as it was, so the next round tries again.
+    async fn look_again(&self, rule: Arc<Rule>, trail: &mut Trail, reason: Reason) -> Option<()> {
+        let (now, old) = (self.controller.now(), rule.description.as_deref());
         let (epoch, second) = self.controller.account().latest(rule.target(), now.epoch())?;
+        let plans = self.controller.plans_or_files();
+        let present = || Present::of(&rule, plans.at(now.epoch()), &self.controller.account(), now.epoch());
         let size = second.seen(rule.filter.stopped()).least;
-        let known = rule.description.iter().fold(before, |most, it| most.larger(it.total));
-        if epoch <= rule.proved_at().epoch() || size.within(known.times(Description::LARGER)) {
-            return None;
-        }
+        let is_due = match reason {
+            Reason::Growth => trail.has_grown(old, size),
+            Reason::Move => trail.may_have_moved(old?, &present(), now),
+        };
+        (is_due && epoch > rule.proved_at().epoch()).then_some(())?;
+        let (glimpse, present) = (self.glimpse(&rule).await?, present());
+        let shows_all = shows_full_rates(&present);
+        let is_full_rate = shows_all && glimpse.is_whole && now.ms_since(rule.proved_at()) >= FILLED_MS;
+        let new = self.describe(&rule, &glimpse, now, old.is_none() && shows_all);
+        let new = new.map(|it| Description { is_full_rate, ..it });
+        let news = new.filter(|new| old.is_none_or(|old| trail.prefers(old, new, &present)));
+        self.commit(Vec::from_iter(news.map(|it| (rule.clone(), it))))
+            .await
+            .then(|| trail.handle_look(now, size))
+    }
+
+    /// Waits while a replica asks its collectors.
+    async fn glimpse(&self, rule: &Rule) -> Option<Glimpse> {
         for _ in 0..POLLS {
             sleep(LISTEN_EVERY).await;
             if let Some(glimpse) = self.ask(rule, None).await? {
-                return self.commit(vec![(rule.clone(), glimpse, now)]).await.then_some(size);
+                return Some(glimpse);
             }
         }
         None
@@ -154,19 +182,18 @@ impl Inquirer<'_> {
         Some(self.replicas.ask(shard, &request, approach, judge).await.ok()??.0)
     }
 
-    /// Says whether the ledger now has all that these glimpses can tell it.
-    async fn commit(&self, glimpses: Vec<(Arc<Rule>, Glimpse, Time)>) -> bool {
-        let mut news = Vec::new();
-        if !glimpses.is_empty() {
-            let plans = self.controller.plans_or_files();
-            let mut atlas = self.atlas.lock().unwrap_or_else(PoisonError::into_inner);
-            atlas.refresh();
-            news.extend(glimpses.iter().filter_map(|(rule, glimpse, at)| {
-                let routers = &plans.newest().policy.exporters;
-                let new = describe((glimpse, *at), &rule.filter, routers, |source| atlas.home_of(source))?;
-                new.is_news_to(rule).then(|| (rule.target(), rule.id().clone(), new))
-            }));
-        }
+    fn describe(&self, rule: &Rule, glimpse: &Glimpse, at: Time, is_blind: bool) -> Option<Description> {
+        let (plans, target) = (self.controller.plans_or_files(), rule.target());
+        let limit = plans.newest().customers.row_around(target).map_or(Limit::NONE, |row| row.limit(target));
+        let selectors = flood_selectors(&rule.filter, glimpse, limit, is_blind);
+        let mut atlas = self.atlas.lock().unwrap_or_else(PoisonError::into_inner);
+        atlas.refresh();
+        describe((glimpse, at), &selectors, &plans.newest().policy.exporters, |source| atlas.home_of(source))
+    }
+
+    /// Says whether the ledger now has them.
+    async fn commit(&self, news: Vec<(Arc<Rule>, Description)>) -> bool {
+        let news = Vec::from_iter(news.into_iter().map(|(rule, it)| (rule.target(), rule.id().clone(), it)));
         news.is_empty() || self.controller.command(Command::Describe(news)).await.is_ok()
     }
 }

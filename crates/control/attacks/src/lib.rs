@@ -10,12 +10,14 @@
 //! [`salvage`] reads a damaged file, [`watch`] knows when anyone was recording, and [`keep`] drives them.
 //!
 //! Where a flood comes from is small enough for the log, from which the hooks get it too. The leader's [`inquiries`] fetch
-//! some samples of it, [`describing`] sums them up, and the [`Atlas`] names their sources.
+//! some samples of it, [`describing`] sums them up, the [`Atlas`] names their sources, and [`following`] says when
+//! that is done again.
 
 mod atlas;
 mod curve;
 mod describing;
 mod driver;
+mod following;
 mod gist;
 mod inquiries;
 mod neighbours;
@@ -40,6 +42,7 @@ mod watch;
 
 pub use atlas::{Atlas, BadDatabase};
 pub use curve::{Curve, CurveSecond, Steps};
+pub use describing::LEAST_RISE;
 pub use driver::{keep, start};
 pub use gist::Gist;
 pub use peers::{Attacks, Merged, Unanswered};

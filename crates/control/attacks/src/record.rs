@@ -125,7 +125,8 @@ impl Head {
     /// An operator's rule, and one that came with its target, are attacks only once they have met a flood.
     pub fn is_attack(&self) -> bool {
         !self.gave_way
-            && (self.totals.flood.is_some() || (self.gist.incident.is_some() && !self.is_inherited()))
+            && (self.totals.flood.is_some()
+                || (self.gist.incident.is_some() && self.gist.was_proved && !self.is_inherited()))
     }
 
     /// The seconds that its curve spans. The newest seconds of one that goes on are still being reported.

@@ -225,6 +225,12 @@ impl Installed {
         }
     }
 
+    /// Whether the edge has counters of its own, or somebody is posting some.
+    pub(crate) fn is_counting(&self, instant: Instant) -> bool {
+        !matches!(self.binding.settings, Settings::Bgp(_))
+            || [Of::Routers, Of::Scrubber].into_iter().any(|of| self.pollers.is_any_heard(of, instant))
+    }
+
     pub(crate) fn has_news(&self) -> bool {
         self.unreported > 0 || self.is_shortfall_new
     }

@@ -1,7 +1,14 @@
 //! The enforcer's metrics.
 
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use floodwall_model::Volume;
 use floodwall_node::Monitor;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 
@@ -13,8 +20,27 @@ pub(crate) struct Metrics {
     pub(crate) failing: Gauge,
     pub(crate) routes: Gauge,
     pub(crate) save_failures: Counter,
-    dropped_packets: Counter,
-    dropped_bytes: Counter,
+    drops: Drops,
+}
+
+/// An edge that has no counters does not know what it drops, so it has no such series.
+#[derive(Clone, Debug, Default)]
+struct Drops {
+    packets: Counter,
+    bytes: Counter,
+    are_counted: Arc<AtomicBool>,
+}
+
+impl Collector for Drops {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let all = [
+            ("edge_dropped_packets", "Packets that the edge's filters dropped", &self.packets),
+            ("edge_dropped_bytes", "Bytes that the edge's filters dropped", &self.bytes),
+        ];
+        all.into_iter().filter(|_| self.are_counted.load(Relaxed)).try_for_each(|(name, help, counter)| {
+            counter.encode(encoder.encode_descriptor(name, help, None, counter.metric_type())?)
+        })
+    }
 }
 
 impl Metrics {
@@ -29,18 +55,18 @@ impl Metrics {
         ] {
             monitor.register(name, help, gauge.clone());
         }
-        for (name, help, counter) in [
-            ("edge_save_failures", "Times that the rule set could not be saved", &metrics.save_failures),
-            ("edge_dropped_packets", "Packets that the edge's filters dropped", &metrics.dropped_packets),
-            ("edge_dropped_bytes", "Bytes that the edge's filters dropped", &metrics.dropped_bytes),
-        ] {
-            monitor.register(name, help, counter.clone());
-        }
+        let help = "Times that the rule set could not be saved";
+        monitor.register("edge_save_failures", help, metrics.save_failures.clone());
+        monitor.register_collector(Box::new(metrics.drops.clone()));
         metrics
     }
 
+    pub(crate) fn set_counting(&self, is_counting: bool) {
+        self.drops.are_counted.store(is_counting, Relaxed);
+    }
+
     pub(crate) fn count_drops(&self, dropped: Volume) {
-        self.dropped_packets.inc_by(dropped.packets);
-        self.dropped_bytes.inc_by(dropped.bytes);
+        self.drops.packets.inc_by(dropped.packets);
+        self.drops.bytes.inc_by(dropped.bytes);
     }
 }

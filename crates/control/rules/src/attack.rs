@@ -49,6 +49,9 @@ pub struct Attack {
     pub answers: Vec<Answer>,
     #[serde(default)]
     pub later_flood: Option<LaterFlood>,
+    /// The incident of the alerts for which an operator made its rule. It is recorded there, but keeps no incident open.
+    #[serde(default)]
+    pub joined: Option<RuleId>,
 }
 
 /// The times of a flood that met an operator's standing rule. The rule's own are those of its first filter.
@@ -122,6 +125,7 @@ impl Attack {
             next_owners: Vec::new(),
             answers: Vec::new(),
             later_flood: None,
+            joined: None,
         }
     }
 
@@ -235,7 +239,7 @@ impl Attack {
         let (id, answers) = (format!("{}.{from}", self.rule).into(), Vec::from_iter(answer));
         let counts_from = self.counts_from.max(from);
         let incident = self.incident.clone().filter(|_| self.only_ordered_since.is_none());
-        let rest = Self { proved_in: from, later_flood: None, ..self.clone() };
+        let rest = Self { proved_in: from, later_flood: None, joined: None, ..self.clone() };
         let next = Self { id, customer, incident, began_at, counts_from, answers, ..rest };
         self.end(began_at.plus_ms(-1));
         next

@@ -7,8 +7,6 @@ use std::collections::BTreeMap;
 use floodwall_model::{Time, Volume};
 use serde::{Deserialize, Serialize};
 
-use crate::Rule;
-
 /// A way to divide a flood.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -51,14 +49,22 @@ pub struct Description {
     /// No router or collector is missing from it.
     pub is_whole: bool,
     pub facets: BTreeMap<Facet, Parts>,
+    /// Its rates are those of all of the flood. Otherwise a filter may have hidden some, or it filled only part of a second.
+    #[serde(default)]
+    pub is_full_rate: bool,
 }
 
 impl Description {
-    /// A later description must be of so many times the traffic, which chance does not give.
+    /// Chance does not give so many times the traffic.
     pub const LARGER: f64 = 1.25;
 
-    pub fn is_news_to(&self, rule: &Rule) -> bool {
-        rule.description.as_ref().is_none_or(|old| !self.total.within(old.total.times(Self::LARGER)))
+    pub fn outgrows(&self, old: &Self) -> bool {
+        !self.total.within(old.total.times(Self::LARGER))
+    }
+
+    /// Each share is within this much of the truth, 19 times in 20.
+    pub fn margin(&self) -> f64 {
+        f64::from(self.samples).sqrt().recip()
     }
 }
 

@@ -51,7 +51,11 @@ pub fn wider_rules(ledger: &Ledger, target: IpNet) -> impl Iterator<Item = &Rule
 }
 
 /// For each of some matches on a target, the wider rule that takes the most from it. Where matches overlap, the stricter wins.
-pub fn overrides(ledger: &Ledger, target: IpNet, matches: impl Iterator<Item = Match>) -> Vec<Override> {
+pub(crate) fn overrides(
+    ledger: &Ledger,
+    target: IpNet,
+    matches: impl Iterator<Item = Match>,
+) -> Vec<Override> {
     let strongest = |limited: Match| {
         let all = wider_rules(ledger, target).flat_map(|rule| {
             let stricter = rule.filter.shown_matches().into_iter().filter(move |it| {

@@ -67,6 +67,7 @@ fn print(all: &Findings, title: &str, slices: Option<usize>) -> Result<()> {
         let target = if it.level == Level::Customer { "total of all rows".into() } else { target };
         let outcome = it.alert.as_ref().map_or("blocked".into(), |why| format!("alert: {why}"));
         let outcome = it.doubt.iter().fold(outcome, |_, why| format!("cannot tell: {why}"));
+        let outcome = it.note.iter().fold(outcome, |outcome, why| format!("{outcome}: {why}"));
         table.row([
             it.customer.clone(),
             target,

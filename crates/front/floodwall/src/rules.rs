@@ -265,7 +265,7 @@ fn story(story: Story) -> Result<()> {
 pub(crate) fn shares(classes: &[Share], makeup: &Makeup) -> Result<()> {
     section(
         &["CLASS", "TRAFFIC"],
-        classes.iter().map(|it| vec![it.key.clone(), units::traffic(it.volume())]),
+        classes.iter().map(|it| vec![it.key.clone(), format!("≥ {}", units::traffic(it.volume()))]),
     )?;
     let name = |it: &Share| it.label.as_ref().map_or(it.key.clone(), |label| format!("{} ({label})", it.key));
     for (facet, lines) in makeup.tables() {

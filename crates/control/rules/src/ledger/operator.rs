@@ -101,7 +101,7 @@ impl Ledger {
         let origin = Origin::Operator { by: block.by.clone(), comment: block.comment.clone() };
         let Some(rule) = self.rule(target).cloned() else {
             let rule = Rule::new(filter, row.customer.clone(), origin, at);
-            return Ok(self.start(Rule { orders, ..rule }));
+            return Ok(self.start_by_hand(Rule { orders, ..rule }));
         };
         if rule.origin == Origin::Cover {
             self.notes_mut(target).was_cover = true;

@@ -27,7 +27,7 @@ const LIVE: &str = "live attack_id limit seen seen_complete dropping dropping_co
 const TOTALS: &str = "totals peak peak_at_most volume volume_at_most dropped dropped_complete flood_from flood_seconds \
     flood_seconds_at_most complete answers from until rule_id stopped";
 const STORY: &str = "span_end timeline at what changes_filter classes source_asns source_countries source_networks \
-    source_ports destination_ports lengths label share described traffic samples margin others unknown";
+    source_ports destination_ports lengths label share described traffic samples margin rates_complete others unknown";
 const RECORD: &str = "vectors edges_complete step curve epoch seen dropped_at_most";
 const TALLY: &str = "tally rules pending alerts dropping dropping_complete paused";
 const SUMS: &str = "incidents matching id customer first_target target incident began_at ended_at open summary attacks \

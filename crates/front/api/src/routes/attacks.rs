@@ -150,13 +150,20 @@ pub(super) fn story_of(record: &floodwall_attacks::Record) -> Result<Story, Erro
     })?;
     if let Some(ended_at) = record.head.ended_at {
         end(&mut story, ended_at);
-        if record.head.is_abandoned {
-            story.rule.ended_because.get_or_insert_with(|| "a restore removed it".into());
-        }
+        story.rule.ended_because.get_or_insert_with(|| unspoken_end(&record.head).into());
     }
     story.rule.customer.clone_from(&record.head.customer);
     story.rule.incident.clone_from(&record.head.gist.incident);
     Ok(if story.rule.id == record.head.id { story } else { inherited(story, &record.head) })
+}
+
+/// Why a record has ended, if its rule has not.
+fn unspoken_end(head: &Head) -> &'static str {
+    if head.is_abandoned {
+        "a restore removed it"
+    } else {
+        "its record ends here, and its rule went on in another"
+    }
 }
 
 /// Ends a story where its record ends.

@@ -1,4 +1,4 @@
-//! A flood that an operator blocks has two records, its alert's and the rule's. No incident joins them, but they are one attack.
+//! A flood that an operator blocks has two records, its alert's and the rule's. They are one attack.
 
 use std::collections::BTreeMap;
 

@@ -1,5 +1,6 @@
 //! How much of a target's traffic some matches would hit, estimated from samples of its export.
 
+use floodwall_attacks::LEAST_RISE;
 use floodwall_model::{Headers, Selector, Volume};
 use floodwall_wire::query::{ShapeRate, Shapes};
 use serde::{Deserialize, Serialize};
@@ -7,8 +8,6 @@ use utoipa::ToSchema;
 
 use crate::schema;
 
-/// Traffic that is less than this many times the usual has no flood in it to speak of.
-const LEAST_RISE: f64 = 1.5;
 const UNITS: [fn(Volume) -> f64; 2] = [|it| it.packets as f64, |it| it.bytes as f64];
 
 /// Each share is from 0 to 1.

@@ -1,18 +1,19 @@
 //! Incidents, as the records of their attacks give them. They need no leader.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use floodwall_attacks::Search;
+use floodwall_attacks::{Head, Search};
 use floodwall_controller::Holding;
-use floodwall_model::{Epoch, NodeName, RuleId, Time};
+use floodwall_model::{Bounds, Epoch, NodeName, RuleId, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::access::Caller;
+use super::by_hand::BlockedByHand;
 use super::most;
 use super::summary::{Brief, Digest, Digester, Sum, keep_first};
 use crate::{Api, Error};
@@ -47,6 +48,43 @@ impl Incident {
         (self.began_at, self.first_target) =
             (self.began_at, self.first_target).min((attack.began_at, attack.target));
         self.ended_at = self.ended_at.zip(attack.ended_at).map(|(own, theirs)| own.max(theirs));
+    }
+}
+
+/// Takes an incident's records in any order, and gives its attacks.
+#[derive(Default)]
+struct Gathering {
+    by_hand: BlockedByHand,
+    /// The records that are no attacks.
+    others: Vec<Brief>,
+    /// What those of them dropped that operators made for its alerts.
+    drops: Vec<Bounds>,
+    /// The targets of its rules, and of its alerts that a wider rule answered.
+    ruled: HashSet<IpNet>,
+    answered: HashSet<IpNet>,
+}
+
+impl Gathering {
+    /// Returns an attack that need not wait for the others.
+    fn sift(&mut self, head: Head) -> Option<Brief> {
+        self.ruled.extend((!head.gist.is_alert).then_some(head.target));
+        self.answered.extend((head.gist.is_alert && head.gist.is_answered).then_some(head.target));
+        if head.is_attack() {
+            return self.by_hand.sift(head);
+        }
+        let (is_by_hand, other) = (!head.gist.was_proved, Brief::new(head));
+        self.drops.extend(is_by_hand.then(|| other.figures()[2]));
+        self.others.push(other);
+        None
+    }
+
+    /// What the edges dropped beyond its attacks' own drops. That is not known for a wider rule of some other incident's.
+    fn other_drops(&self) -> Vec<Bounds> {
+        let is_ruled = |target: &IpNet| {
+            std::iter::successors(Some(*target), IpNet::supernet).any(|it| self.ruled.contains(&it))
+        };
+        let unknown = (!self.answered.iter().all(is_ruled)).then_some(Bounds::UNKNOWN);
+        self.drops.iter().copied().chain(unknown).collect()
     }
 }
 
@@ -108,18 +146,28 @@ pub(super) async fn incidents(
         return Err(Error::Invalid("the period ends before it begins".into()));
     }
     // One that reaches into the period is shown whole, so the period cannot narrow the search.
-    let mut by_id = HashMap::new();
-    let survey = api.attacks.survey(Search { customer, held: caller.held, ..Search::default() }, |head| {
-        let Some(id) = head.gist.incident.clone().filter(|_| head.is_attack()) else { return };
-        let attack = Brief::new(head);
-        let ListedIncident { incident, summary } = by_id.entry(id.clone()).or_insert_with(|| {
-            ListedIncident { incident: Incident::begun_by(id, &attack), summary: Sum::default() }
+    let mut by_id = HashMap::<RuleId, (Gathering, Option<ListedIncident>)>::new();
+    let add = |listed: &mut Option<ListedIncident>, id: &RuleId, attack: Brief| {
+        let ListedIncident { incident, summary } = listed.get_or_insert_with(|| ListedIncident {
+            incident: Incident::begun_by(id.clone(), &attack),
+            summary: Sum::default(),
         });
         incident.add(&attack);
         summary.add(&attack);
+    };
+    let survey = api.attacks.survey(Search { customer, held: caller.held, ..Search::default() }, |head| {
+        let Some(id) = head.gist.incident.clone() else { return };
+        let (gathering, listed) = by_id.entry(id.clone()).or_default();
+        gathering.sift(head).into_iter().for_each(|attack| add(listed, &id, attack));
     });
     let unheard = survey.await?;
-    let mut incidents = Vec::from_iter(by_id.into_values().filter(|ListedIncident { incident, .. }| {
+    let all = by_id.into_iter().filter_map(|(id, (gathering, mut listed))| {
+        let other_drops = gathering.other_drops();
+        gathering.by_hand.finish().for_each(|attack| add(&mut listed, &id, attack));
+        listed.as_mut()?.summary.add_drops(other_drops);
+        listed
+    });
+    let mut incidents = Vec::from_iter(all.filter(|ListedIncident { incident, .. }| {
         from.zip(incident.ended_at).is_none_or(|(from, end)| end.epoch() >= from)
             && to.is_none_or(|to| incident.began_at.epoch() < to)
     }));
@@ -146,19 +194,26 @@ pub(super) async fn incident(
 pub(super) async fn find(api: &Api, id: &str, held: &Holding) -> Result<WholeIncident, Error> {
     let (mut incident, mut all) = (None, Digester::default());
     let (mut first, mut largest) = (BTreeMap::new(), BTreeMap::new());
-    let survey = api.attacks.survey(
-        Search { incident: Some(id.into()), held: held.clone(), ..Search::default() },
-        |head| {
-            let (key, is_attack, attack) = (head.key(), head.is_attack(), Brief::new(head));
+    let mut add = |attack: Brief, is_attack: bool| {
+        // An operator's rule that has met no flood can stand for years.
+        if is_attack || attack.ended_at.is_some() || incident.is_none() {
             incident.get_or_insert_with(|| Incident::begun_by(id.into(), &attack)).add(&attack);
-            if is_attack {
-                all.add(&attack);
-            }
-            keep_first(&mut largest, 1, attack.rank(), attack.id.clone());
-            keep_first(&mut first, MOST_ATTACKS, key, attack);
-        },
-    );
-    let unheard = survey.await?;
+        }
+        if is_attack {
+            all.add(&attack);
+        }
+        keep_first(&mut largest, 1, attack.rank(), attack.id.clone());
+        keep_first(&mut first, MOST_ATTACKS, (attack.began_at, attack.id.clone()), attack);
+    };
+    let search = Search { incident: Some(id.into()), held: held.clone(), ..Search::default() };
+    let mut gathering = Gathering::default();
+    let survey =
+        api.attacks.survey(search, |head| gathering.sift(head).into_iter().for_each(|it| add(it, true)));
+    let (unheard, other_drops) = (survey.await?, gathering.other_drops());
+    gathering.by_hand.finish().for_each(|it| add(it, true));
+    gathering.others.into_iter().for_each(|it| add(it, false));
+    let mut summary = all.finish();
+    summary.sum.add_drops(other_drops);
     let is_open = || api.controller.peek(|ledger| ledger.is_incident_open(id));
     let Some((incident, largest)) = incident.zip(largest.into_values().next()) else {
         // A controller that is cut off, or has just come back, would not have heard of it.
@@ -173,5 +228,5 @@ pub(super) async fn find(api: &Api, id: &str, held: &Holding) -> Result<WholeInc
         );
     };
     let (incident, attacks) = (Incident { open: is_open(), ..incident }, first.into_values().collect());
-    Ok(WholeIncident { incident, summary: all.finish(), attacks, largest, unheard })
+    Ok(WholeIncident { incident, summary, attacks, largest, unheard })
 }

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 use super::rule::Share;
 use crate::schema;
 
-/// The heaviest parts of one second of the traffic that a rule matches, or that an alert's would. They are estimates.
+/// The heaviest parts of one second of a flood. They are estimates.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct Makeup {
@@ -48,6 +48,10 @@ pub struct Described {
     pub margin: f64,
     /// False if a router or a collector was missing or had yet to export, so that the shares are only of the rest.
     pub complete: bool,
+    /// False if `traffic` and each part's `packets` and `bytes` are lower bounds: the flood had only begun, or the edges
+    /// may have kept some of it out of the export.
+    #[serde(default)]
+    pub rates_complete: bool,
     /// By list, the share of the parts that are too light to name.
     #[schema(value_type = BTreeMap<String, f64>)]
     pub others: BTreeMap<Facet, f64>,
@@ -57,15 +61,20 @@ pub struct Described {
 }
 
 impl Makeup {
-    pub(super) fn of(&Description { at, total, samples, is_whole, ref facets }: &Description) -> Self {
+    pub(super) fn of(description: &Description) -> Self {
+        let &Description { at, total, samples, is_whole, ref facets, is_full_rate } = description;
         let rounded = |share: f64| (share * 1000.0).round() / 1000.0;
         let share = |packets: u64| rounded(packets as f64 / total.packets as f64);
+        // A lower bound must hold whatever the luck of the draw.
+        let is_bound = !is_full_rate && samples > 0;
+        let shown =
+            |it: Volume| if is_bound { it.times((1.0 + 2.0 * description.margin()).recip()) } else { it };
         let list = |facet| {
             let parts = facets.get(&facet).into_iter().flat_map(|parts| &parts.heaviest);
             Vec::from_iter(parts.map(|part| Share {
                 label: part.label.clone(),
                 share: (samples > 0).then(|| share(part.volume.packets)),
-                ..Share::new(part.key.clone(), part.volume)
+                ..Share::new(part.key.clone(), shown(part.volume))
             }))
         };
         let rest = |packets: fn(&Parts) -> u64| {
@@ -84,10 +93,11 @@ impl Makeup {
             tcp_flags: list(Facet::TcpFlags),
             described: (samples > 0).then(|| Described {
                 at,
-                traffic: total,
+                traffic: shown(total),
                 samples,
-                margin: rounded(f64::from(samples).sqrt().recip()),
+                margin: rounded(description.margin()),
                 complete: is_whole,
+                rates_complete: is_full_rate,
                 others: rest(|parts| parts.others),
                 unknown: rest(|parts| parts.unknown),
             }),
@@ -108,8 +118,9 @@ impl Makeup {
             (Facet::TcpFlags, &self.tcp_flags),
         ];
         lists.into_iter().filter_map(|(facet, shares)| {
-            let (mut lines, described) =
-                (Vec::from_iter(shares.iter().map(Line::Named)), self.described.as_ref());
+            let described = self.described.as_ref();
+            let bound = if described.is_some_and(|it| it.rates_complete) { "" } else { "≥ " };
+            let mut lines = Vec::from_iter(shares.iter().map(|it| Line::Named(it, bound)));
             let others = if lines.is_empty() { "various" } else { "others" };
             lines.extend(described.and_then(|it| Some(Line::Rest(others, *it.others.get(&facet)?))));
             lines.first()?;
@@ -120,7 +131,8 @@ impl Makeup {
 }
 
 pub enum Line<'a> {
-    Named(&'a Share),
+    /// With what goes before its traffic.
+    Named(&'a Share, &'static str),
     Rest(&'static str, f64),
 }
 
@@ -129,7 +141,11 @@ impl Line<'_> {
     pub fn cells(&self, name: impl Fn(&Share) -> String, traffic: impl Fn(Volume) -> String) -> [String; 3] {
         let percent = floodwall_config::words::percent;
         match *self {
-            Self::Named(it) => [name(it), it.share.map(percent).unwrap_or_default(), traffic(it.volume())],
+            Self::Named(it, bound) => [
+                name(it),
+                it.share.map(percent).unwrap_or_default(),
+                format!("{bound}{}", traffic(it.volume())),
+            ],
             Self::Rest(name, share) => [name.into(), percent(share), String::new()],
         }
     }

@@ -399,7 +399,7 @@ pub struct Story {
     /// Pairs of a second and what the edges dropped in it, over the last two minutes.
     #[schema(value_type = Vec<schema::SecondAndVolume>)]
     pub drops: Vec<(Epoch, Volume)>,
-    /// The proving second's traffic, by signature or plain protocol.
+    /// The proving second's traffic, by signature or plain protocol. The flood may have filled only a part of that second.
     pub classes: Vec<Share>,
     #[serde(flatten)]
     pub makeup: Makeup,

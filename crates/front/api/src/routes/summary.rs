@@ -180,7 +180,11 @@ impl Sum {
         self.not_blocked += u64::from(attack.outcome == Fate::NotBlocked);
         self.peak.join(peak, u64::max);
         self.volume.join(volume, u64::saturating_add);
-        self.dropped.join(dropped, u64::saturating_add);
+        self.add_drops([dropped]);
+    }
+
+    pub(super) fn add_drops(&mut self, drops: impl IntoIterator<Item = Bounds>) {
+        drops.into_iter().for_each(|it| self.dropped.join(it, u64::saturating_add));
     }
 }
 

@@ -65,7 +65,9 @@ export async function askToWithdraw(rule) {
   /** @type {Review | null} */
   const review = await call("GET", "rules/review", { target: rule.target }).catch(() => null);
   const isSame = review?.existing?.id === rule.id && review.existing.revision === rule.revision;
-  const [customer, revision] = isSame ? [review.owner.customer, review.revision] : [rule.customer, rule.revision];
+  const [customer, revision] = isSame
+    ? [review.owner.customer, review.revision]
+    : [rule.customer, rule.revision];
   /** @type {string[]} */
   const remaining = await call("GET", `rules/${encodeURIComponent(rule.id)}`).then(
     (/** @type {Story} */ story) => story.would_still_drop,

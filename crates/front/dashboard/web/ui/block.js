@@ -68,7 +68,14 @@ export function askToBlock(network) {
     h("label", null, "Address or network", address),
     [protocols, matches, action, rate, choiceField("Lasts", "seconds", SPANS), reasonField()],
   ];
-  const ask = () => confirm("Block by hand", "Review…", content, (form, isWanted) => review(request(form), ask, isWanted), true);
+  const ask = () =>
+    confirm(
+      "Block by hand",
+      "Review…",
+      content,
+      (form, isWanted) => review(request(form), ask, isWanted),
+      true,
+    );
   ask();
 }
 

@@ -1,7 +1,7 @@
 // Where a flood comes from, and what its packets look like.
 
 import { h } from "../dom.js";
-import { rate, time } from "../format.js";
+import { bounded, rate, time } from "../format.js";
 import { bar, empty, mainPanel, table } from "./parts.js";
 
 /** @type {[Facet, string][]} */
@@ -36,7 +36,11 @@ function tables(makeup, facets) {
     if (unknown) lines.push({ name: h("span.muted", null, "unknown"), share: unknown });
     return table(lines, [
       [heading, (line) => line.name, "wrap"],
-      ["Packets", ({ volume }) => volume && rate(volume, "packets"), "num"],
+      [
+        "Packets",
+        ({ volume }) => volume && bounded(rate(volume, "packets"), !makeup.described?.rates_complete),
+        "num",
+      ],
       [
         "Share",
         ({ share }) => share !== undefined && (share < 0.01 ? "<1%" : `${Math.round(100 * share)}%`),

@@ -120,10 +120,7 @@ function storyFor(id, rule, record) {
     : rule?.id === id && rule.ended_at === (record?.ended_at ?? rule.ended_at);
   if (rule && isOwn) return record ? { ...rule, customer: record.customer, incident: record.incident } : rule;
   if (!record?.ended_at) return rule && undefined;
-  // A customer's token is told no reason, whatever it was.
-  const ended_because =
-    record.ended_because ?? (live.customer ? null : "its record ends here, and its rule went on in another");
-  return { ...record, ended_because, span_end: null, edges: [], classes: [], would_still_drop: [] };
+  return { ...record, span_end: null, edges: [], classes: [], would_still_drop: [] };
 }
 
 /** @param {Rule} rule @param {AttackRecord | undefined} record @returns {import("../ui/chart.js").Picture} */
@@ -287,8 +284,8 @@ function evidencePanel(rule, vectors) {
   const sum = classes.reduce((sum, share) => sum + share.packets, 0);
   const byVector = table(classes.slice(0, MOST_VECTORS), [
     [classes.length > MOST_VECTORS ? `Vector, top ${MOST_VECTORS}` : "Vector", (share) => share.key, "fill"],
-    ["Packets", (share) => rate(share, "packets"), "num"],
-    ["Bits", (share) => rate(share, "bytes"), "num"],
+    ["Packets", (share) => bounded(rate(share, "packets"), true), "num"],
+    ["Bits", (share) => bounded(rate(share, "bytes"), true), "num"],
     ["", (share) => bar(share.packets / sum), "meter"],
   ]);
   const tables = [...(classes.length > 0 ? [byVector] : []), ...packetTables(rule)];

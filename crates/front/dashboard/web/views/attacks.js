@@ -158,6 +158,11 @@ function headline(tally) {
   ];
 }
 
+/** Lets a range break between its ends, so that its row fits the window. @param {string} text */
+function foldable(text) {
+  return text.split(/(?<= to) /).map((end, place) => [place > 0 && " ", h("span", null, end)]);
+}
+
 /** @param {number} page @param {number} pages */
 function pager(page, pages) {
   /** @param {number} to @param {string} label @param {string} title */
@@ -191,8 +196,8 @@ function currentPanel(tabs, page, order) {
       ["Customer", (rule) => customerLink(rule.customer), "name"],
       ["Matches", matched, "text"],
       [sorts("Age", "newest"), (rule) => duration(live.now() - rule.detected_at), "num"],
-      [sorts("Packets", "packets"), (rule) => offered(rule, "packets"), "num"],
-      [sorts("Bits", "bits"), (rule) => offered(rule, "bytes"), "num"],
+      [sorts("Packets", "packets"), (rule) => foldable(offered(rule, "packets")), "num.range"],
+      [sorts("Bits", "bits"), (rule) => foldable(offered(rule, "bytes")), "num.range"],
       ["Limit", load, "num"],
       ["Dropped", (rule) => (rule.state === "alert" ? UNKNOWN : dropping(rule.live, "packets")), "num"],
       !live.customer && ["Edges", edgeCount, "num"],
@@ -238,10 +243,14 @@ function pastPanel(tabs, past, isLaterPage) {
       ["Target", ruleLink],
       ["Customer", (attack) => customerLink(attack.customer), "name"],
       ["Stopped", stopped, "text"],
-      ["Flood lasted", ({ totals }) => lasted(totals), "num"],
-      ["Peak", ({ totals }) => total(totals, "peak", (peak) => rate(peak, "packets")), "num"],
-      ["", ({ totals }) => total(totals, "peak", (peak) => rate(peak, "bytes")), "num"],
-      ["Volume", ({ totals }) => total(totals, "volume", ({ bytes }) => si(bytes, "B")), "num"],
+      ["Flood lasted", ({ totals }) => foldable(lasted(totals)), "num.range"],
+      ["Peak", ({ totals }) => foldable(total(totals, "peak", (peak) => rate(peak, "packets"))), "num.range"],
+      ["", ({ totals }) => foldable(total(totals, "peak", (peak) => rate(peak, "bytes"))), "num.range"],
+      [
+        "Volume",
+        ({ totals }) => foldable(total(totals, "volume", ({ bytes }) => si(bytes, "B"))),
+        "num.range",
+      ],
       ["Why it ended", (attack) => (attack.ended_at === null ? "not ended yet" : outlook(attack)), "prose"],
     ],
     (attack) => attack.id,

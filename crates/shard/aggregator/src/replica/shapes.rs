@@ -30,6 +30,10 @@ fn rates(portions: impl Iterator<Item = (Portion, Option<IpAddr>)>) -> Vec<Shape
     portions.map(rate).collect()
 }
 
+fn of_any_router(portions: Vec<Portion>) -> Vec<ShapeRate> {
+    rates(portions.into_iter().map(|it| (it, None)))
+}
+
 impl Replica {
     /// What the traffic to a prefix looks like. The first question about one that is not watched only asks the collectors.
     pub fn shapes(&mut self, target: IpNet, now: Now) -> Reply {
@@ -39,10 +43,9 @@ impl Replica {
         self.detector.handle_time(now.time);
         let shapes = self.detector.shapes(target.trunc());
         self.outputs.extend(self.detector.poll_watch().map(|watch| super::Output::Watch(None, watch)));
-        Reply::Shapes(shapes.map(|shapes| Shapes {
-            now: self.with_exporters(shapes.now),
-            usual: shapes.usual.map(|usual| rates(usual.into_iter().map(|it| (it, None)))),
-        }))
+        Reply::Shapes(
+            shapes.map(|it| Shapes { now: self.with_exporters(it.now), usual: it.usual.map(of_any_router) }),
+        )
     }
 
     /// The same for a flood. Blocks come first, so a replica that is short of time declines.
@@ -52,12 +55,18 @@ impl Replica {
         }
         self.detector.handle_time(now.time);
         let portions = self.detector.glimpse(target.trunc(), proved);
+        let usual = proved
+            .is_none()
+            .then(|| self.detector.shapes(target.trunc())?.usual)
+            .flatten()
+            .map(of_any_router);
         self.outputs.extend(self.detector.poll_watch().map(|watch| super::Output::Watch(None, watch)));
         let epoch = proved.unwrap_or(now.time.plus_ms(-2000)).epoch();
-        Reply::Glimpse(
-            portions
-                .map(|it| Glimpse { rates: self.with_exporters(it), is_whole: self.saw_all(target, epoch) }),
-        )
+        Reply::Glimpse(portions.map(|it| Glimpse {
+            rates: self.with_exporters(it),
+            is_whole: self.saw_all(target, epoch),
+            usual,
+        }))
     }
 
     fn with_exporters(&self, portions: Vec<(Portion, CollectorId, Source)>) -> Vec<ShapeRate> {

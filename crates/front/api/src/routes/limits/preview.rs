@@ -36,6 +36,8 @@ const MAY_BE_HIDDEN: &str =
     "the edges dropped traffic that was not exported, and their counters leave its size open";
 /// What stands for drops that nobody counted. It is over every limit that is set.
 const ANY_AMOUNT: Volume = Volume { packets: 1 << 48, bytes: 1 << 52 };
+const WAS_PROVED: &str =
+    "it was proved over this limit then, in packets or in bits, and the saved peaks lack that second";
 const ALERT_ONLY: &str = "the row is alert-only";
 const NOT_CHOSEN: &str = "nobody chose this limit";
 
@@ -106,6 +108,9 @@ pub struct Finding {
     /// For one of `doubted`, why it may not be over the limit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubt: Option<String>,
+    /// Why it is sure, where its `peak` does not show that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub note: Option<String>,
     /// How many slices its floods touched, and the starts of the first and the last.
     pub slices: usize,
     pub first: Epoch,
@@ -150,6 +155,7 @@ impl Finding {
             limit,
             alert,
             doubt: None,
+            note: None,
             slices: 1,
             first,
             last,
@@ -177,6 +183,9 @@ impl Findings {
     fn new(mut findings: Vec<Finding>, most: usize) -> Self {
         findings.sort_by_key(|it| (it.alert.is_some(), std::cmp::Reverse((it.slices, it.peak.bytes))));
         let mut doubted = Vec::from_iter(findings.extract_if(.., |finding| finding.doubt.is_some()));
+        for sure in findings.iter_mut().filter(|it| it.limit.load(it.peak) <= 1.0) {
+            sure.note = Some(WAS_PROVED.into());
+        }
         let doubts = doubted.len();
         doubted.truncate(most);
         let blocks = findings.partition_point(|finding| finding.alert.is_none());

@@ -218,9 +218,9 @@ function learned(all) {
 }
 
 /** @param {any} finding */
-function outcomeOf({ alert, doubt }) {
+function outcomeOf({ alert, doubt, note }) {
   if (doubt) return chip("warn", `cannot tell: ${doubt}`);
-  return alert ? chip("warn", `alert: ${alert}`) : chip("bad", "blocked");
+  return [alert ? chip("warn", `alert: ${alert}`) : chip("bad", "blocked"), note && h(".muted", null, note)];
 }
 
 /** @param {any} preview */

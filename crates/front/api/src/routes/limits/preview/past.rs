@@ -73,7 +73,7 @@ impl Replay {
         Self { trial, unwatched, total, tallies, standing_for, found, hidden }
     }
 
-    /// A doubt adds nothing to the same finding that is sure.
+    /// A doubt stands beside a sure finding of its kind, since that may be of a flood and the doubt of the usual traffic.
     pub(super) fn into_findings(mut self) -> Vec<Finding> {
         for (start, end) in Vec::from_iter(self.tallies.keys().copied()) {
             self.judge_totals(&(start..end), false);
@@ -81,11 +81,10 @@ impl Replay {
         for ((id, at), (hidden, saved)) in std::mem::take(&mut self.hidden) {
             self.doubt_hidden(id, at, &hidden, saved);
         }
-        let kinds = BTreeSet::from_iter(self.found.keys().copied());
-        let telling = self.found.into_iter().filter(|&((row, level, is_alert, is_doubted), _)| {
-            !is_doubted || !kinds.contains(&(row, level, is_alert, false))
-        });
-        telling.map(|(_, (finding, slices))| Finding { slices: slices.len(), ..finding }).collect()
+        self.found
+            .into_values()
+            .map(|(finding, slices)| Finding { slices: slices.len(), ..finding })
+            .collect()
     }
 
     pub(super) fn handle_attack(&mut self, record: &Record, period: &Period) -> Result<(), Error> {
@@ -347,7 +346,7 @@ mod tests {
     fn replay(proposed: &str, in_force: &str, policy: &Policy) -> Replay {
         let [plan, in_force] = [proposed, in_force].map(|limits| {
             let text = format!(
-                "customer,prefix,host_pps,subnet_pps,udp_pps,customer_pps\nacme,10.0.0.0/22,{limits}"
+                "customer,prefix,host_pps,subnet_pps,udp_pps,customer_pps,customer_bps\nacme,10.0.0.0/22,{limits}"
             );
             let file = SourceFile { path: "customers.csv".into(), text };
             let (customers, policy) =
@@ -482,6 +481,27 @@ mod tests {
                 Vec::from_iter(replay.into_findings().into_iter().map(|it| (it.level, it.peak, it.doubt)));
             assert_eq!(found, [(level, packets(600_000), None)]);
         }
+    }
+
+    #[test]
+    fn a_known_flood_hides_no_doubt_about_the_usual_traffic() {
+        let mut replay =
+            replay("1M,9M,,400k\nacme,10.1.0.0/22\nacme,10.2.0.0/22", "1M,9M,", &Policy::default());
+        flood(&mut replay, 900_000, None);
+        for slice in [0..60, 60..120] {
+            (0..3).for_each(|row| replay.handle_peaks(row, &slice, [packets(150_000); 3]));
+            replay.end_slice(&slice);
+        }
+        assert_eq!(blocks(replay), [(Level::Customer, true), (Level::Customer, false)]);
+    }
+
+    #[test]
+    fn a_total_that_is_blocked_beside_a_peak_under_its_limit_says_why() {
+        let limits = "1M,9M,,680k,1G\nacme,10.1.0.0/22";
+        let mut replay = replay(limits, limits, &Policy::default());
+        flood(&mut replay, 303_000, Some(Limit { pps: 680_000, bps: 1_000_000_000 }));
+        let found = super::super::Findings::new(replay.into_findings(), 9).findings;
+        assert!(found[0].peak == packets(303_000) && found[0].note.is_some(), "{found:?}");
     }
 
     #[test]
