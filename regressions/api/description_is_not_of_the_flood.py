@@ -44,10 +44,8 @@ def main() -> tuple[bool, str]:
         stories = {rule["target"][:-3]: must(cluster, f"/rules/{rule['id']}") for rule in must(cluster, "/rules")["rules"]}
     said, is_right = [], True
     for host in HOSTS:
-        top, described = stories[host]["exporters"][0], stories[host]["described"]
-        # A rate's standard deviation is about the margin of the shares.
-        is_rate, excess = described.get("rates_complete", True), (top["packets"] / 600_000 - 1) / described["margin"]
-        is_true = abs(excess) < 4 if is_rate else host != MOVED and excess < 2
+        top, is_rate = stories[host]["exporters"][0], stories[host]["described"].get("rates_complete", True)
+        is_true = 510_000 < top["packets"] < 690_000 if is_rate else host != MOVED and top["packets"] < 690_000
         is_right &= is_true and top["share"] > 0.8 and top["key"] == (SECOND if host == MOVED and not CONTROL else AGENT)
         said.append(f"{host}: {top['share']:.0%} by {top['key']}, {'' if is_rate else 'at least '}{top['packets']:,} pps")
     return is_right, "; ".join(said)

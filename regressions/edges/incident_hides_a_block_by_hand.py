@@ -4,7 +4,7 @@ Input: two hosts in alert-only rows have web traffic, and each gets 1,000 packet
 nftables edge. An operator blocks NTP on one host, and on the other's subnet. With --control the operator blocks two idle hosts.
 
 Right: each incident has the drops that the kernel made. The host's has one attack, which is blocked, comes from port 123, and has
-the volume that was sent as its lower end at most.
+about the volume that was sent.
 """
 from agent_rig import *
 
@@ -14,7 +14,8 @@ cluster = Cluster("customer,prefix,host_pps,alert_only\nacme,198.18.0.0/16,300,y
 line, sent, dropped, is_ordered = Line(), 0, 0, False
 with cluster:
     agent = Agent(cluster)
-    for _, elapsed in rig.ticks(48):
+    # A subnet's seconds are saved up to twenty seconds later.
+    for _, elapsed in rig.ticks(58):
         count = 20 * (12 <= elapsed < 32)
         flood = [ip(stranger(), host, 17, udp(123, high_port(), 448), FLOOD) for host in (HOST, OTHER) for _ in range(count)]
         passed = line.carry(flood + [web_visitor(host) for host in (HOST, OTHER)])
@@ -30,6 +31,7 @@ with cluster:
     drops = [it["summary"]["dropped"]["at_least"]["packets"] for it in (own, wider, *listed.values())]
     outcomes, volume = [it["outcome"] for it in own["attacks"]], own["summary"]["volume"]["at_least"]["packets"]
     ports = [it["key"] for it in cluster.api("/attacks/" + own["largest"])["source_ports"]]
+    print(cluster.run("attacks"))
     finish(outcomes == ["not_blocked" if CONTROL else "blocked"] and all(0.8 * dropped <= it <= 1.2 * dropped for it in drops)
            and ports == ["123"] and 0.8 * sent <= volume <= 1.15 * sent,
            f"{outcomes} from ports {ports}; drops of {drops}, of {dropped:.0f}; a volume of {volume}, of {sent}")

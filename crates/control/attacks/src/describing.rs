@@ -8,7 +8,9 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use floodwall_model::{Blend, Filter, Fragment, Headers, Limit, Protocol, Selector, Time, Volume, routers};
+use floodwall_model::{
+    Blend, ClassSet, Filter, Fragment, Headers, Limit, Protocol, Selector, Time, Volume, routers,
+};
 use floodwall_rules::{Description, Facet, Part, Parts};
 use floodwall_wire::query::{Glimpse, ShapeRate};
 use ipnet::IpNet;
@@ -44,19 +46,30 @@ pub(crate) fn flood_selectors(
     let mut ordered = Vec::from_iter(filter.ordered().iter().map(|it| it.selector));
     if ordered.is_empty() && filter.classes.is_empty() {
         // An operator's diversion or blackhole takes everything.
-        ordered.extend(Selector::for_classes(floodwall_model::ClassSet::ALL));
+        ordered.extend(Selector::for_classes(ClassSet::ALL));
     }
-    let hit = |rates: &[ShapeRate], selector: &Selector| -> Volume {
-        rates.iter().filter(|it| may_be_hit(it.shape.headers(), selector)).map(|it| it.volume).sum()
-    };
     ordered.retain(|selector| match &glimpse.usual {
         Some(usual) => {
-            let [now, usual] = [&glimpse.rates, usual].map(|rates| hit(rates, selector));
+            let [now, usual] = [&glimpse.rates, usual].map(|rates| hit(rates, &[*selector]));
             !now.within(usual.times(LEAST_RISE)) && (filter.classes.is_empty() || limit.load(now) >= 1.0)
         }
         None => is_blind && filter.classes.is_empty(),
     });
     filter.matching().selectors().chain(ordered).collect()
+}
+
+/// Scales a glimpse to the exact count of the classes that some selectors touch. Few samples are drawn of what a rule hits, so
+/// their own sum can be a third off.
+pub(crate) fn calibrate(glimpse: &mut Glimpse, selectors: &[Selector], seen: impl Fn(ClassSet) -> Volume) {
+    let classes = selectors.iter().fold(ClassSet::NONE, |all, it| all | it.classes());
+    let drawn = hit(&glimpse.rates, &Vec::from_iter(Selector::for_classes(classes)));
+    let scale = seen(classes).packets as f64 / drawn.packets.max(1) as f64;
+    glimpse.rates.iter_mut().for_each(|it| it.volume = it.volume.times(scale));
+}
+
+fn hit(rates: &[ShapeRate], selectors: &[Selector]) -> Volume {
+    let is_hit = |it: &&ShapeRate| selectors.iter().any(|selector| may_be_hit(it.shape.headers(), selector));
+    rates.iter().filter(is_hit).map(|it| it.volume).sum()
 }
 
 /// `None` if the selectors hit none of the samples. Its rates are taken for lower bounds.
@@ -196,7 +209,7 @@ fn finest<K: Ord>(
 
 #[cfg(test)]
 mod tests {
-    use floodwall_model::{ClassSet, Manual, ManualMatch, Matching};
+    use floodwall_model::{Manual, ManualMatch, Matching};
 
     use super::*;
 

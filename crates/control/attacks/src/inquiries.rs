@@ -9,14 +9,14 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use floodwall_controller::{Handle, Shards};
-use floodwall_model::{Limit, RuleId, Time};
+use floodwall_model::{Limit, RuleId, Selector, Time};
 use floodwall_query::{Approach, Merit, Replicas};
 use floodwall_rules::{Attack, Command, Description, Rule};
 use floodwall_wire::query::{Glimpse, Reply, Request};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
-use crate::describing::{describe, flood_selectors};
+use crate::describing::{calibrate, describe, flood_selectors};
 use crate::driver::LISTEN_EVERY;
 use crate::following::{Trail, shows_full_rates};
 use crate::recorder::{BATCH, in_force};
@@ -106,7 +106,7 @@ impl Inquirer<'_> {
 
     async fn onset(&self, rule: Arc<Rule>, proved: Time) -> Option<(Arc<Rule>, Description)> {
         let glimpse = self.ask(&rule, Some(proved)).await??;
-        let description = self.describe(&rule, &glimpse, proved, false)?;
+        let description = self.describe(&glimpse, &self.selectors(&rule, &glimpse, false), proved)?;
         Some((rule, description))
     }
 
@@ -143,11 +143,12 @@ impl Inquirer<'_> {
             Reason::Move => trail.may_have_moved(old?, &present(), now),
         };
         (is_due && epoch > rule.proved_at().epoch()).then_some(())?;
-        let (glimpse, present) = (self.glimpse(&rule).await?, present());
+        let (mut glimpse, present) = (self.glimpse(&rule).await?, present());
         let shows_all = shows_full_rates(&present);
         let is_full_rate = shows_all && glimpse.is_whole && now.ms_since(rule.proved_at()) >= FILLED_MS;
-        let new = self.describe(&rule, &glimpse, now, old.is_none() && shows_all);
-        let new = new.map(|it| Description { is_full_rate, ..it });
+        let selectors = self.selectors(&rule, &glimpse, old.is_none() && shows_all);
+        calibrate(&mut glimpse, &selectors, |classes| second.seen(classes).least);
+        let new = self.describe(&glimpse, &selectors, now).map(|it| Description { is_full_rate, ..it });
         let news = new.filter(|new| old.is_none_or(|old| trail.prefers(old, new, &present)));
         self.commit(Vec::from_iter(news.map(|it| (rule.clone(), it))))
             .await
@@ -182,13 +183,17 @@ impl Inquirer<'_> {
         Some(self.replicas.ask(shard, &request, approach, judge).await.ok()??.0)
     }
 
-    fn describe(&self, rule: &Rule, glimpse: &Glimpse, at: Time, is_blind: bool) -> Option<Description> {
+    fn selectors(&self, rule: &Rule, glimpse: &Glimpse, is_blind: bool) -> Vec<Selector> {
         let (plans, target) = (self.controller.plans_or_files(), rule.target());
         let limit = plans.newest().customers.row_around(target).map_or(Limit::NONE, |row| row.limit(target));
-        let selectors = flood_selectors(&rule.filter, glimpse, limit, is_blind);
+        flood_selectors(&rule.filter, glimpse, limit, is_blind)
+    }
+
+    fn describe(&self, glimpse: &Glimpse, selectors: &[Selector], at: Time) -> Option<Description> {
+        let plans = self.controller.plans_or_files();
         let mut atlas = self.atlas.lock().unwrap_or_else(PoisonError::into_inner);
         atlas.refresh();
-        describe((glimpse, at), &selectors, &plans.newest().policy.exporters, |source| atlas.home_of(source))
+        describe((glimpse, at), selectors, &plans.newest().policy.exporters, |source| atlas.home_of(source))
     }
 
     /// Says whether the ledger now has them.
