@@ -97,20 +97,26 @@ test("the audit log gives a row's rate limit and a removed order, and finds a cu
   assert.doesNotMatch(await found("steady"), /newcomer/);
 });
 
-test("at 1,280 px, a row whose figures are ranges keeps Withdraw in the window", async (t) => {
-  const [router, host] = [cluster.routers[0], "198.18.200.200"];
-  router.traffic.set(host, 73);
-  const post = () =>
-    fetch(`${cluster.url("enforcer-0")}api/v1/drops`, {
-      method: "POST",
-      headers: { authorization: `Bearer ${cluster.token}`, "content-type": "application/json" },
-      body: JSON.stringify({ drops: [{ target: host, packets: 61_000, bytes: 30_500_000 }] }),
-    });
-  const posting = setInterval(post, 100);
-  t.after(() => (clearInterval(posting), router.traffic.delete(host)));
-  await eventually("its rule", async () => (await cluster.get(SERVER, `rules?within=${host}`)).rules?.[0]);
-  await cluster.get(SERVER, "rules", { target: host, matches: ["udp"], rate_limit_bps: 1e9 });
-  const page = await signedIn("attacks");
+test("at 1,280 px, a row whose figures are ranges keeps Withdraw in the window", async () => {
+  await cluster.get(SERVER, "rules", { target: "198.18.200.200", matches: ["udp"], rate_limit_bps: 1e9 });
+  // Real counters leave a range only in seconds that are complete, which a busy machine may not have.
+  const page = await signedIn("attacks?q=198.18.200.200", (page) =>
+    page.addInitScript(() => {
+      const [parse, second] = [
+        JSON.parse,
+        (/** @type {number} */ packets) => ({ packets, bytes: 500 * packets }),
+      ];
+      const ranges = {
+        offered: second(730_000),
+        offered_at_most: second(1_340_000),
+        load: 3.6,
+        load_at_most: 6.7,
+        dropping: second(610_000),
+      };
+      JSON.parse = (text) =>
+        parse(text, (key, value) => (key === "live" && value ? { ...value, ...ranges } : value));
+    }),
+  );
   const row = page.locator("tr", { hasText: /pps to .*bit\/s to / });
   const box = await eventually("a row with ranges", () => row.getByRole("button").boundingBox());
   assert.ok(box.x + box.width <= 1280, `Withdraw ends at ${box.x + box.width} px`);
