@@ -63,7 +63,7 @@ impl Differences {
         let (old, new) = (old.customers.rows().iter(), new.customers.rows());
         for pair in old.merge_join_by(new, |old, new| old.prefix.cmp(&new.prefix)) {
             if !matches!(pair, EitherOrBoth::Both(old, new) if old == new) {
-                let (old, new) = pair.clone().left_and_right();
+                let (old, new) = pair.left_and_right();
                 all.customers.extend(old.into_iter().chain(new).map(|row| row.customer.clone()));
             }
             all.note(pair, limit, describe);
@@ -76,7 +76,7 @@ impl Differences {
         let named = self.customers.iter().take(MOST_NAMED).join(", ");
         match self.customers.len() {
             0 => self.to_string(),
-            ..=MOST_NAMED => format!("{self}; rows of {named}"),
+            1..=MOST_NAMED => format!("{self}; rows of {named}"),
             count => format!("{self}; rows of {named} and {} {UNNAMED}", count - MOST_NAMED),
         }
     }
