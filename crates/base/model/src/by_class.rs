@@ -26,6 +26,10 @@ impl ByClass {
         }
     }
 
+    pub fn less(&self, part: &Self) -> Self {
+        self.iter().map(|(class, volume)| (class, volume.less(part.sum(class.into())))).collect()
+    }
+
     /// Takes the larger amount in each class, for two views of the same traffic.
     pub fn raise(&mut self, other: &Self) {
         other.iter().for_each(|(class, volume)| self.add(class, volume.less(self.sum(class.into()))));

@@ -39,13 +39,22 @@ pub struct Drops {
     pub filters: Vec<Dropped>,
     /// The targets of filters that may have dropped any amount, unseen by counters and by flow export.
     pub uncounted: Vec<IpNet>,
+    /// The targets whose fingerprints it had no room for, so that their counters hold whole protocols and signatures.
+    pub coarse: Vec<IpNet>,
 }
 
 impl Drops {
+    /// Whether the counters are a kernel's own. They then hold IP packets, of which one may be many merged segments.
+    pub fn is_kernels(&self) -> bool {
+        self.is_measured && self.counting == Counting::Device
+    }
+
     /// The part that bears on filters which no commit has followed yet.
     pub fn provisional(&self) -> Self {
         let filters = self.filters.iter().filter(|dropped| dropped.is_provisional).cloned().collect();
-        Self { filters, uncounted: self.uncounted.clone(), lacking: self.lacking.clone(), ..*self }
+        let (uncounted, lacking, coarse) =
+            (self.uncounted.clone(), self.lacking.clone(), self.coarse.clone());
+        Self { filters, uncounted, lacking, coarse, ..*self }
     }
 }
 

@@ -77,6 +77,12 @@ impl Reason {
         )
     }
 
+    /// Whether the window may hold records that belong in other seconds.
+    pub const fn may_misplace(self) -> bool {
+        use Reason::{ClockStep, Delayed, Restart, Silent, Stall, TimeDoubt, TimeStep, WarmingUp};
+        matches!(self, WarmingUp | Silent | Delayed | Restart | ClockStep | Stall | TimeStep | TimeDoubt)
+    }
+
     pub const fn text(self) -> &'static str {
         match self {
             Self::WarmingUp => "warming up: its clock is still being measured",

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use floodwall_model::{ByClass, Epoch, Level, Missing, Volume};
+use floodwall_model::{ByClass, Class, Epoch, Level, Missing, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -49,9 +49,10 @@ pub struct Export {
     pub own: ByClass,
     /// How much more of that there can have been. `None` if any records are missing.
     pub more: Option<Volume>,
-    /// The part of `own` that slack, chance or doubted records may explain, and that raises no rule a step. It is told only
-    /// by the alarms, and only near a step's size.
-    pub unproved: Option<Volume>,
+    /// The part of `own` that is doubted, or that a disturbance may have brought from other seconds. No lower end has it.
+    pub unsure: ByClass,
+    /// The part of `own` that may raise a rule a step. Only the alarms tell it, and only in a row whose steps have sizes.
+    pub evidence: Vec<Undoubted>,
     /// How many narrower attacks the replica knew of, and left out of `own`.
     pub inner_attacks: u32,
     /// The traffic that the target's limits apply to, in the busiest span that ends in the second, so that a pulse across two
@@ -67,6 +68,28 @@ pub struct Export {
     pub lacks_senders: bool,
     /// The hosts and subnets inside it that are nearest to their limits, by which a cover is judged.
     pub busiest: Vec<(Level, ByClass)>,
+}
+
+/// Some samples of one second that are not doubted.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Undoubted {
+    pub class: Class,
+    /// The selectors of the target's rule surely hit them. It is not told of the classes that those hit whole.
+    pub is_hit: bool,
+    pub volume: Volume,
+    /// The sums of the squares of their weights, in packets and in bytes.
+    pub squares: [f32; 2],
+    /// How far their true times may be from their likely ones, on average.
+    pub slack_seconds: f32,
+}
+
+/// What a flood's packets are like, where an edge's kernel counts them otherwise than the export does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Framing {
+    /// What the export adds to each IP packet, on average.
+    pub link_bytes: u8,
+    /// The median length of its TCP packets other than SYNs, if it has any.
+    pub segment_bytes: Option<u16>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -107,6 +130,8 @@ pub struct Carriers {
     pub peaks: [u64; 2],
     /// The last second in which the flood was exported.
     pub flooded_through: Epoch,
+    /// As it was last proved.
+    pub framing: Option<Framing>,
 }
 
 impl Carriers {
@@ -121,6 +146,10 @@ impl Carriers {
             own.shrink_to_fit();
         }
         self.peaks = [0, 1].map(|place| self.peaks[place].max(other.peaks[place]));
+        self.framing = match other.flooded_through >= self.flooded_through {
+            true => other.framing.or(self.framing),
+            false => self.framing.or(other.framing),
+        };
         if (other.flooded_through, self.unshown.len()) > (self.flooded_through, other.unshown.len()) {
             (self.unshown, self.flooded_through) = (other.unshown, other.flooded_through);
         }

@@ -61,6 +61,8 @@ pub(crate) struct Roll {
     cannot_blackhole: Option<usize>,
     /// Some edge's drops are in the export and in no counter.
     pub(crate) lacks_counters: bool,
+    /// Some edge is a kernel, which counts and limits IP packets.
+    pub(crate) has_kernel: bool,
     /// Some edge's counters do not show what its filters do, and some edge's are posted to it.
     is_unmeasured: bool,
     is_posted: bool,
@@ -78,6 +80,7 @@ impl Roll {
         self.versions = Some((oldest.min((first, edge)), newest.max(last)));
         self.lacks_counters |= drops.counting == Counting::OnlyExported;
         self.is_unmeasured |= !drops.is_measured || !drops.has_every_filter;
+        self.has_kernel |= drops.is_kernels();
         self.is_posted |= drops.counting != Counting::Device;
         let counts_all =
             drops.has_every_filter && matches!(drops.counting, Counting::Device | Counting::Routers);

@@ -30,15 +30,28 @@ pub(crate) enum Place {
 pub(crate) struct Counted {
     pub(crate) classes: ClassSet,
     pub(crate) place: Place,
+    /// A kernel has counted them, in [units](crate::units) of its own.
+    pub(crate) is_kernels: bool,
     pub(crate) added: Volume,
     pub(crate) early: Volume,
     pub(crate) rate: Volume,
     pub(crate) backlog: Volume,
     pub(crate) risen: Volume,
+    /// The part of `backlog` that is only the doubt of a conversion.
+    #[serde(skip)]
+    pub(crate) unit_doubt: Volume,
     /// The part of `rate` that is known to be in the export too.
     pub(crate) exported: Volume,
     /// How many of them dropped something.
     pub(crate) counters: u32,
+}
+
+/// How an edge's counter has come about.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    /// Its packets are in the export too.
+    pub(crate) is_exported: bool,
+    pub(crate) is_kernels: bool,
 }
 
 impl Counted {
@@ -85,6 +98,8 @@ pub(crate) struct Entry {
     pub(crate) lacked_at: Option<u32>,
     /// Some source was trusted when its drops were reported.
     pub(crate) has_trusted: bool,
+    /// Some edge had no room for its fingerprint, and counted whole protocols and signatures.
+    pub(crate) was_coarse: bool,
     /// An edge that could not count.
     pub(crate) uncounted: Option<u32>,
     /// The least that its customer's total was, if its rule is for that.
@@ -94,18 +109,22 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
-    pub(crate) fn count(&mut self, counter: &Counter, place: Place, is_exported: bool) {
-        let classes = counter.scope.classes;
-        let at = self.counted.iter().position(|it| (it.classes, it.place) == (classes, place));
-        let at = at.unwrap_or_else(|| {
-            self.counted.push(Counted { classes, place, ..Counted::default() });
+    pub(crate) fn count(
+        &mut self,
+        counter: &Counter,
+        place: Place,
+        Origin { is_exported, is_kernels }: Origin,
+    ) {
+        let new = Counted { classes: counter.scope.classes, place, is_kernels, ..Counted::default() };
+        let is_alike =
+            |it: &Counted| (it.classes, it.place, it.is_kernels) == (new.classes, place, is_kernels);
+        let at = self.counted.iter().position(is_alike).unwrap_or_else(|| {
+            self.counted.push(new);
             self.counted.len() - 1
         });
         self.counted[at].add(counter, is_exported);
         if counter.scope.is_ending && place == Place::OwnRow {
-            let at = self.ending.iter().position(|it| it.classes == classes);
-            let mut sum =
-                at.map_or(Counted { classes, place, ..Counted::default() }, |at| self.ending.remove(at));
+            let mut sum = self.ending.iter().position(is_alike).map_or(new, |at| self.ending.remove(at));
             sum.add(counter, is_exported);
             self.ending.push(sum);
         }
@@ -139,14 +158,16 @@ impl Entry {
         // A replica that has yet to learn of a narrower attack takes its traffic for this one's.
         if new.inner_attacks > old.inner_attacks {
             (old.own, old.more, old.inner_attacks) = (new.own, new.more, new.inner_attacks);
-            old.unproved = new.unproved;
+            (old.unsure, old.evidence) = (new.unsure, new.evidence);
         } else if new.inner_attacks == old.inner_attacks {
             let most = bounds(old).narrowed(bounds(&new)).most;
-            let proved = |it: &Export| Some(it.own.sum(ClassSet::ALL).less(it.unproved?));
-            let proved = proved(old).into_iter().chain(proved(&new)).reduce(Volume::larger);
+            let mut most_sure = sure(old);
+            most_sure.raise(&sure(&new));
             old.own.raise(&new.own);
-            if new.unproved.is_some() {
-                old.unproved = proved.map(|proved| old.own.sum(ClassSet::ALL).less(proved));
+            old.unsure = old.own.less(&most_sure);
+            let packets = |it: &Export| it.evidence.iter().map(|it| it.volume).sum::<Volume>().packets;
+            if packets(&new) > packets(old) {
+                old.evidence = new.evidence;
             }
             old.more = most.map(|most| most.less(old.own.sum(ClassSet::ALL)));
         }
@@ -165,6 +186,11 @@ impl Entry {
             }
         }
     }
+}
+
+/// What has surely passed in a second, of all that was exported.
+pub(crate) fn sure(export: &Export) -> ByClass {
+    export.own.less(&export.unsure)
 }
 
 /// One target's entries. A storm has 100,000 targets with 170 each, so those that are not being written are packed into

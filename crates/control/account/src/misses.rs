@@ -7,6 +7,7 @@
 use floodwall_model::{Class, ClassLimit, ClassSet, Epoch, MOST_LINK_BYTES, Protocol, Volume};
 use ipnet::IpNet;
 
+use crate::units::{SHORTEST_PACKET, Units};
 use crate::{Account, REPORTED_SECONDS, Second, Terms};
 
 /// Sampling and timing do not bring the drops under this part of what the filter should hit.
@@ -15,8 +16,6 @@ const FAR_LESS: f64 = 0.75;
 const LEAST_MISSED: f64 = 0.5;
 /// A flow cache may spread a pulse over so many seconds, in most of which nothing was there to drop.
 const SPREAD_SECONDS: Epoch = 60;
-/// The bytes of a bare IP header.
-const SHORTEST_PACKET: u64 = 20;
 
 /// The proof that a flood gets past its filter.
 #[derive(Clone, Copy, Debug)]
@@ -75,7 +74,7 @@ impl Gauged {
         let inner =
             self.inner.iter().flat_map(Second::counters).filter(|it| !(it.classes & classes).is_empty());
         Tally {
-            seen: second.seen(on.classes).least.less(matched(on.classes.without(classes))),
+            seen: second.exported(on.classes).less(matched(on.classes.without(classes))),
             owed: hit.times(over.packets as f64 / hit.packets.max(1) as f64),
             least_bytes: over.bytes,
             dropped: second.counters_of(classes).chain(inner).map(|it| it.rate.larger(it.added)).sum(),
@@ -227,7 +226,12 @@ impl Account {
 
     /// `None` unless the drops have an upper bound.
     fn gauged(&self, target: IpNet, inside: &[IpNet], epoch: Epoch) -> Option<Gauged> {
-        let counted = |target: &IpNet| Some(self.second(*target, epoch)).filter(|it| !it.is_uncounted());
+        // A conversion rests on what the flood was once like, and no miss may.
+        let counted = |target: &IpNet| {
+            let mut second = self.second(*target, epoch);
+            second.convert(Units::default());
+            (!second.is_uncounted()).then_some(second)
+        };
         let own = counted(&target).filter(|it| it.gauge.is_some())?;
         Some(Gauged { own, inner: inside.iter().map(counted).collect::<Option<_>>()? })
     }

@@ -65,6 +65,7 @@ impl Account {
         let export = self.customers.seconds.get(&epoch).and_then(|second| second.get(customer)).copied();
         let (CustomerExport { left, judged }, is_whole) = export.unwrap_or_default();
         let (mut least, mut most, mut hidden, mut doubt) = (left, left, Volume::ZERO, None);
+        let mut is_unit_doubted = false;
         for (target, terms) in rules {
             let second = self.second(*target, epoch);
             let (own, classes) =
@@ -72,6 +73,7 @@ impl Account {
             let at_most = second.most(&own, classes, second.shown_beside(&own, classes));
             least += second.offered(classes).least;
             most += at_most;
+            is_unit_doubted |= second.is_unit_doubted();
             hidden += at_most.less(own.sum(classes));
             match self.judge(*target, epoch, terms) {
                 unheard @ (Verdict::Unread | Verdict::Missing | Verdict::SilentEdges(_)) => {
@@ -92,6 +94,7 @@ impl Account {
             _ if reaches(least, limit) => Verdict::Flood,
             _ if !is_whole => Verdict::Missing,
             Some(doubt) => doubt,
+            None if reaches(most, limit) && is_unit_doubted => Verdict::OtherUnit,
             None if reaches(most, limit) => Verdict::Together(None),
             None => Verdict::Quiet,
         }

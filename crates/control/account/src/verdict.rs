@@ -57,6 +57,8 @@ pub enum Verdict {
     OtherClass,
     /// The traffic is over a limit if the filter, which spares part of a class, dropped none of what was seen.
     InPart,
+    /// The traffic is over a limit if a kernel's counters stand for merged segments, or for frames of unknown length.
+    OtherUnit,
     /// No replica has read the second.
     Unread,
     /// Missing records could hide the flood.
@@ -120,7 +122,7 @@ impl Case<'_> {
             .clone()
             .filter(|it| it.classes.without(classes).is_empty() && self.ceiling.each.is_none());
         let possible = counters.filter(|it| !(it.classes & classes).is_empty());
-        [sure.map(|it| it.rate).sum(), possible.map(|it| it.rate.less(it.exported)).sum()]
+        [sure.map(|it| it.rate.less(it.unit_doubt)).sum(), possible.map(|it| it.rate.less(it.exported)).sum()]
     }
 
     /// A counter that was read late may hold a pulse, so it counts in full.
@@ -130,7 +132,7 @@ impl Case<'_> {
             second.counters().filter(|it| self.owns(it, book) && it.classes.without(classes).is_empty());
         reaches(second.least(self.seen, classes, |it| self.owns(it, book)), limit)
             || reaches(
-                own.map(|it| it.rate.less(second.told_by_export(it))).sum::<Volume>()
+                own.map(|it| it.rate.less(it.unit_doubt + second.told_by_export(it))).sum::<Volume>()
                     + self.under_wider(second)[0],
                 limit,
             )
@@ -250,6 +252,8 @@ impl Account {
             Verdict::OtherClass
         } else if second.counters_of(classes & second.in_part()).next().is_some() {
             Verdict::InPart
+        } else if second.is_unit_doubted() {
+            Verdict::OtherUnit
         } else {
             let roll = self.edges.roll(epoch);
             let open = book.periods_in(roll).find_map(|period| roll.open_edge(&period));

@@ -4,7 +4,7 @@ use floodwall_account::{Account, Answer, Ceiling, Effect, Terms, Verdict, Wide};
 use floodwall_model::*;
 use floodwall_wire::drops::{Counter, Dropped, Drops, Scope, Total, rule_mark};
 use floodwall_wire::edge::Counting;
-use floodwall_wire::reading::{CarrierNews, Carriers, Export, Reading, Readings};
+use floodwall_wire::reading::{CarrierNews, Carriers, Export, Framing, Reading, Readings};
 use ipnet::IpNet;
 use proptest::prelude::*;
 
@@ -418,47 +418,100 @@ fn what_a_blackhole_drops_and_does_not_export_counts_whoever_may_have_sent_it() 
     assert_eq!(offered_under_a_blackhole(Counting::Routers, None), packets(600));
 }
 
-/// The verdict on a host whose UDP is exported in frames of 64 bytes, and counted by nftables in the 40 bytes inside them.
-fn behind_nftables(action: Action, limit: Limit, seen: u64, dropped: u64) -> Verdict {
-    let mut account = account_with(1, |it| Effect::coarse(it.classes(), action, Mitigation::Filter));
-    let [frames, unframed] = [64, 40].map(|size| move |packets| Volume { packets, bytes: size * packets });
+/// A host whose flood is stopped by nftables, with the same export and the same counter in every second.
+fn behind_nftables(
+    action: Action,
+    framing: Option<Framing>,
+    seen: (Class, Volume),
+    dropped: Volume,
+) -> Account {
+    let protocol = seen.0.protocol();
+    let mut account = account_with(1, |_| Effect::coarse(protocol.classes(), action, Mitigation::Filter));
     for epoch in 0..=9 {
-        let mut line = line(HOST, scope(Protocol::Udp, Some(HOST)), dropped, 0);
-        line.counters.iter_mut().for_each(|it| [it.added, it.rate, it.risen] = [unframed(dropped); 3]);
+        let mut line = line(HOST, scope(protocol, Some(HOST)), 0, 0);
+        line.counters.iter_mut().for_each(|it| [it.added, it.rate, it.risen] = [dropped; 3]);
         account.handle_drops(&edge(0), &Drops { is_measured: true, ..drops(epoch, vec![line]) });
-        let own = ByClass::from_iter([(Class::Udp, frames(seen))]);
+        let (own, more) = (ByClass::from_iter([seen]), Some(Volume::ZERO));
+        let export = Export { judged: own.clone(), own, more, lacking: Some(0.0), ..Export::default() };
+        let carriers = CarrierNews::Known(Carriers { framing, ..Carriers::default() }.into());
+        let readings = vec![Reading { target: net(HOST), export, carriers, ..Reading::default() }];
+        account.handle_readings(0, Readings { epoch, readings, ..Readings::default() });
+    }
+    account
+}
+
+fn against(account: &Account, limit: Limit) -> Verdict {
+    let ceilings =
+        vec![Ceiling { on: ClassLimit { classes: ClassSet::ALL, limit }, each: None, is_crossed: true }];
+    account.judge(net(HOST), 5, &Terms { ceilings, flooded: ClassSet::ALL, peak: packets(800) })
+}
+
+fn of_length(packets: u64, length: u64) -> Volume {
+    Volume { packets, bytes: length * packets }
+}
+
+fn framed(link_bytes: u8) -> Option<Framing> {
+    Some(Framing { link_bytes, segment_bytes: None })
+}
+
+/// The last two are sampled ahead of the edge.
+#[test]
+fn as_many_frames_may_pass_a_rate_limit_as_their_packets_fit_in_it() {
+    let (action, limit) = (Action::RateLimit { bps: 250 * 40 * 8 }, Limit { pps: 300, ..Limit::NONE });
+    for (seen, dropped, is_quiet) in [(250, 100, false), (250, 40, true), (290, 0, true), (290, 40, true)] {
+        let account =
+            behind_nftables(action, framed(24), (Class::Udp, of_length(seen, 64)), of_length(dropped, 40));
+        assert_eq!(against(&account, limit) == Verdict::Quiet, is_quiet, "{seen}, {dropped}");
+    }
+}
+
+#[test]
+fn drops_that_are_over_a_limit_in_frames_are_not_quiet() {
+    let (limit, dropped) = (Limit { bps: 250 * 64 * 8, ..Limit::NONE }, of_length(350, 40));
+    for (framing, verdict) in
+        [(framed(24), Verdict::Flood), (framed(0), Verdict::Quiet), (None, Verdict::OtherUnit)]
+    {
+        let account = behind_nftables(Action::Drop, framing, (Class::Udp, Volume::ZERO), dropped);
+        assert_eq!(against(&account, limit), verdict);
+        assert_eq!(account.second(net(HOST), 5).dropped(), Bounds::exactly(dropped));
+    }
+}
+
+/// The limit is 600 packets a second, and the counter has 150.
+#[test]
+fn trains_of_merged_segments_hold_a_rule_unless_the_export_shows_what_they_are() {
+    for (flood, counted, exported, verdict) in [
+        (1500, 14_640, 0, Verdict::OtherUnit),
+        (186, 1500, 0, Verdict::OtherUnit),
+        (186, 1500, 150, Verdict::Quiet),
+        (186, 186, 0, Verdict::Quiet),
+        (52, 1500, 0, Verdict::Quiet),
+    ] {
+        let framing = Some(Framing { link_bytes: 18, segment_bytes: Some(flood) });
+        let seen = (Class::Tcp, of_length(exported, counted + 18));
+        let account = behind_nftables(Action::Drop, framing, seen, of_length(150, counted));
+        assert_eq!(
+            against(&account, Limit { pps: 600, ..Limit::NONE }),
+            verdict,
+            "{flood}, {counted}, {exported}"
+        );
+    }
+}
+
+#[test]
+fn what_any_replica_is_sure_of_is_in_the_lower_end_and_all_the_rest_in_the_upper() {
+    let (mut account, udp) = (account(0), |count| ByClass::from_iter([(Class::Udp, packets(count))]));
+    for (own, unsure) in [(300, 0), (900, 700), (500, 100)] {
         let export = Export {
-            judged: own.clone(),
-            own,
-            more: Some(Volume::ZERO),
-            lacking: Some(0.0),
+            own: udp(own),
+            unsure: udp(unsure),
+            more: Some(packets(900 - own)),
             ..Export::default()
         };
         let readings = vec![Reading { target: net(HOST), export, ..Reading::default() }];
-        account.handle_readings(0, Readings { epoch, readings, ..Readings::default() });
+        account.handle_readings(0, Readings { epoch: 5, readings, ..Readings::default() });
     }
-    let on = ClassLimit { classes: ClassSet::ALL, limit };
-    let ceilings = vec![Ceiling { on, each: None, is_crossed: true }];
-    account.judge(net(HOST), 5, &Terms { ceilings, flooded: ClassSet::ALL, peak: frames(800) })
-}
-
-#[test]
-#[should_panic(expected = "the flood is taken for quiet")]
-fn known_issue_as_many_frames_may_pass_a_rate_limit_as_their_packets_fit_in_it() {
-    let limit = Limit { pps: 300, ..Limit::NONE };
-    let is_quiet = |(seen, dropped)| {
-        behind_nftables(Action::RateLimit { bps: 250 * 40 * 8 }, limit, seen, dropped) == Verdict::Quiet
-    };
-    assert_eq!(
-        [(250, 100), (250, 40), (290, 0)].map(is_quiet),
-        [false, true, true],
-        "the flood is taken for quiet"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the flood is taken for quiet")]
-fn known_issue_drops_that_are_over_a_limit_in_frames_are_not_quiet() {
-    let limit = Limit { bps: 250 * 64 * 8, ..Limit::NONE };
-    assert_ne!(behind_nftables(Action::Drop, limit, 0, 350), Verdict::Quiet, "the flood is taken for quiet");
+    let (second, bounds) =
+        (account.second(net(HOST), 5), Bounds { least: packets(400), most: Some(packets(900)) });
+    assert_eq!([second.seen(ClassSet::ALL), second.offered(ClassSet::ALL)], [bounds; 2]);
 }

@@ -137,7 +137,7 @@ impl Inquirer<'_> {
         let (epoch, second) = self.controller.account().latest(rule.target(), now.epoch())?;
         let plans = self.controller.plans_or_files();
         let present = || Present::of(&rule, plans.at(now.epoch()), &self.controller.account(), now.epoch());
-        let size = second.seen(rule.filter.stopped()).least;
+        let size = second.exported(rule.filter.stopped());
         let is_due = match reason {
             Reason::Growth => trail.has_grown(old, size),
             Reason::Move => trail.may_have_moved(old?, &present(), now),
@@ -147,7 +147,7 @@ impl Inquirer<'_> {
         let shows_all = shows_full_rates(&present);
         let is_full_rate = shows_all && glimpse.is_whole && now.ms_since(rule.proved_at()) >= FILLED_MS;
         let selectors = self.selectors(&rule, &glimpse, old.is_none() && shows_all);
-        calibrate(&mut glimpse, &selectors, |classes| second.seen(classes).least);
+        calibrate(&mut glimpse, &selectors, |classes| second.exported(classes));
         let new = self.describe(&glimpse, &selectors, now).map(|it| Description { is_full_rate, ..it });
         let news = new.filter(|new| old.is_none_or(|old| trail.prefers(old, new, &present)));
         self.commit(Vec::from_iter(news.map(|it| (rule.clone(), it))))

@@ -11,8 +11,12 @@ use crate::curve::CurveSecond;
 /// The limits on an attack's target under one plan. A second that is over any of them is part of the flood.
 #[derive(Debug)]
 pub(crate) struct TargetLimits {
-    /// The one whose crossing began the attack comes first.
+    /// The one whose crossing began the attack comes first, unless the attack is a cover's.
     all: Vec<ClassLimit>,
+    /// Those on each host or subnet inside the target, with how many of these it has.
+    each: Vec<(Level, ClassLimit, f64)>,
+    /// A flood on one of them is this attack. Otherwise it gets a record of its own, unless this one's filter hides it.
+    is_cover: bool,
     /// The limit on all classes together. While the target is under that, the classes that are neither stopped nor over a
     /// limit are the customer's own. With `None`, all traffic counts as the flood's.
     overall: Option<Limit>,
@@ -26,6 +30,8 @@ impl TargetLimits {
         let Some(row) = plan.customers.row_around(target) else {
             return Self {
                 all: rule.evidence.iter().map(|crossing| crossing.limit).collect(),
+                each: Vec::new(),
+                is_cover: false,
                 overall: None,
                 total: None,
             };
@@ -40,12 +46,27 @@ impl TargetLimits {
                 ClassSet::ALL => Some(on_all(row.limits.chosen(*level))),
                 classes => row.limits.by_class.iter().copied().find(|limit| limit.classes == classes),
             });
-        let mut all = vec![crossed.unwrap_or(on_all(row.limit(target))), on_all(row.chosen_limit(target))];
+        let inner = [Level::Host, Level::Subnet].into_iter().filter_map(|level| {
+            let bits = row.target(level, target.addr()).prefix_len().saturating_sub(target.prefix_len());
+            (bits > 0 && crossed.is_some()).then(|| (level, f64::from(bits).exp2()))
+        });
+        let (mut each, mut is_cover) = (Vec::new(), false);
+        for (level, count) in inner {
+            let first = crossed.filter(|_| rule.evidence.as_ref().is_some_and(|it| it.level == level));
+            let by_class = row.limits.by_class.iter().copied().filter(|_| level == Level::Host);
+            let limits = first.into_iter().chain([on_all(row.limits.chosen(level))]).chain(by_class);
+            each.extend(limits.map(|limit| (level, limit, count)));
+            is_cover |= first.is_some();
+        }
+        let first = crossed.filter(|_| !is_cover).unwrap_or(on_all(row.limit(target)));
+        let mut all = vec![first, on_all(row.chosen_limit(target))];
         if target.prefix_len() == target.max_prefix_len() {
             all.extend(&row.limits.by_class);
         }
         Self {
             all,
+            each,
+            is_cover,
             overall: crossed.map(|_| row.limit(target)),
             total: row.limits.total().filter(|_| rule.is_for_total()),
         }
@@ -54,7 +75,17 @@ impl TargetLimits {
     /// The load that the `own` classes of a second put on each limit.
     fn loads(&self, second: &Second, own: ClassSet) -> impl Iterator<Item = Load> {
         let on_own = self.all.iter().map(move |it| ClassLimit { classes: it.classes & own, ..*it });
-        on_own.filter_map(|limit| second.load(&[limit])).chain(self.load_on_total(second, own))
+        let loads = on_own.filter_map(|limit| second.load(&[limit]));
+        loads.chain(self.loads_on_each(second, own)).chain(self.load_on_total(second, own))
+    }
+
+    fn loads_on_each(&self, second: &Second, own: ClassSet) -> impl Iterator<Item = Load> {
+        let counts = self.is_cover || second.hidden(own) != Some(Volume::ZERO);
+        self.each.iter().filter(move |_| counts).map(move |&(level, limit, count)| {
+            let load =
+                second.load_on_each(level, ClassLimit { classes: limit.classes & own, ..limit }, count);
+            Load { least: if self.is_cover { load.least } else { 0.0 }, ..load }
+        })
     }
 
     /// The customer's load, while the target has a part in it.
@@ -68,13 +99,18 @@ impl TargetLimits {
     fn worst(&self, second: &Second) -> Option<Load> {
         let doubted = self.loads(second, ClassSet::ALL).filter(|load| load.most >= Some(1.0));
         let doubted = doubted.reduce(|worst, next| if next.most > worst.most { next } else { worst });
-        second.load(&self.all).map(|sure| doubted.filter(|_| sure.least < 1.0).unwrap_or(sure))
+        let sure = second.load(&self.all).into_iter().chain(self.loads_on_each(second, ClassSet::ALL));
+        let sure = sure.reduce(|worst, next| if next.least > worst.least { next } else { worst });
+        sure.map(|sure| doubted.filter(|_| sure.least < 1.0).unwrap_or(sure))
     }
 
     /// Those of the `own` classes that cannot be told to be the customer's ordinary traffic.
     fn flood_classes(&self, second: &Second, own: ClassSet, stopped: ClassSet) -> ClassSet {
         if self.overall.is_none_or(|overall| overall.load(second.offered(own).least) >= 1.0) {
             return own;
+        }
+        if self.is_cover {
+            return own & stopped;
         }
         let crossed = self.loads(second, own).filter(|load| load.least >= 1.0).map(|load| load.limit);
         own & crossed.chain(self.all.first().copied()).fold(stopped, |all, limit| all | limit.classes)

@@ -10,6 +10,7 @@ mod damage;
 mod recording;
 mod restoring;
 mod rig;
+mod wide;
 
 #[test]
 fn a_search_for_a_names_holder_finds_nothing_that_only_a_lost_history_knew() {

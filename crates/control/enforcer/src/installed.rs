@@ -330,7 +330,9 @@ impl Installed {
             }
         };
         let pollers = (self.pollers.headcount(instant), *self.first_second.get_or_insert(second.epoch));
+        let coarse = filters.iter().map(|it| it.target).filter(|it| self.coarse.binary_search(it).is_ok());
         let drops = Drops {
+            coarse: coarse.collect(),
             filters,
             counting,
             is_measured,

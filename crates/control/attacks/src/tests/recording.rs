@@ -486,6 +486,20 @@ fn steady_traffic_becomes_an_attack_in_the_second_in_which_it_gets_a_row_or_a_lo
 }
 
 #[test]
+fn drops_are_lower_bounds_if_an_edge_keeps_its_filter_after_the_rules_end() {
+    for (heard_for, is_stale, lacks) in [(3, false, false), (0, false, true), (3, true, true)] {
+        let mut controller = Controller::under_attack();
+        controller.hear(START..START + 80);
+        controller.end_unheard(START + 80);
+        controller.account.handle_end(target(), "r1", controller.ledger.version());
+        controller.installs_in = is_stale.then_some(START + 82);
+        controller.play(START + 80..START + 80 + heard_for, |_| Traffic::default());
+        controller.save(START + 90);
+        assert_eq!(controller.get(1).head.lacks_last_drops(), lacks, "{heard_for} s, {is_stale}");
+    }
+}
+
+#[test]
 fn drops_are_lower_bounds_if_a_rule_ends_just_after_its_edges_fall_silent() {
     let mut controller = Controller::under_attack();
     controller.hear(START..START + 78);

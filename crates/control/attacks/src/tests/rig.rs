@@ -210,12 +210,16 @@ impl Controller {
         });
     }
 
-    /// Ends the rule, and hears of that second.
+    /// Ends the rule, and hears of its last drops.
     pub(super) fn end(&mut self, epoch: Epoch) {
+        self.end_unheard(epoch);
+        self.play(epoch..epoch + 3, |_| Traffic::default());
+        self.save(epoch + 10);
+    }
+
+    pub(super) fn end_unheard(&mut self, epoch: Epoch) {
         let named = self.ledger.rules().map(|rule| (target(), rule.id().clone(), rule.version));
         self.apply(&Command::Quiet(named.collect()), Time::start_of(epoch));
-        self.play(epoch..epoch + 1, |_| Traffic::default());
-        self.save(epoch + 10);
     }
 
     pub(super) fn play(&mut self, seconds: Range<Epoch>, traffic: impl Fn(Epoch) -> Traffic) {

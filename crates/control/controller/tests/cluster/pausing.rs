@@ -63,22 +63,32 @@ async fn a_pause_that_no_running_node_remembers_stops_no_filter_until_a_controll
     }
 }
 
+/// That replica says the same if it has missed the resumption, and a flood is then owed its filter.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "filtered during a pause")]
-async fn known_issue_a_pause_that_one_replica_remembers_stops_the_filters_of_a_controller_on_an_old_disk() {
-    let mut cluster = Cluster::running(1).await;
-    let ([leader, rolled_back, absent], [_, forgetful @ ..]) = (cluster.roles(), REPLICAS);
-    [absent, EDGE].into_iter().for_each(|name| cluster.kill(name));
-    let old_disk = cluster.world.disk_image(rolled_back);
-    cluster.controllers[leader].command(Command::Pause(true)).await.unwrap();
-    sleep(Duration::from_secs(1)).await;
-    [leader, rolled_back].into_iter().chain(forgetful).for_each(|name| cluster.kill(name));
-    cluster.world.restore_disk(rolled_back, old_disk);
-    for name in forgetful.into_iter().chain([absent, EDGE, rolled_back]) {
-        cluster.start(name).await;
+async fn a_pause_that_only_one_replica_remembers_stops_no_filter_until_a_controller_that_does_returns() {
+    for is_resumed in [false, true] {
+        let mut cluster = Cluster::running(1).await;
+        let ([leader, rolled_back, absent], [mindful, forgetful @ ..]) = (cluster.roles(), REPLICAS);
+        [absent, EDGE].into_iter().for_each(|name| cluster.kill(name));
+        let old_disk = cluster.world.disk_image(rolled_back);
+        cluster.controllers[leader].command(Command::Pause(true)).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        [leader, rolled_back].into_iter().for_each(|name| cluster.world.cut(name, mindful));
+        if is_resumed {
+            cluster.controllers[leader].command(Command::Pause(false)).await.unwrap();
+        }
+        [leader, rolled_back].into_iter().chain(forgetful).for_each(|name| cluster.kill(name));
+        cluster.world.heal();
+        cluster.world.restore_disk(rolled_back, old_disk);
+        for name in forgetful.into_iter().chain([absent, EDGE, rolled_back]) {
+            cluster.start(name).await;
+        }
+        sleep(Duration::from_secs(5)).await;
+        cluster.flood(host(7));
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(cluster.filters().len(), 1);
+        cluster.start(leader).await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.filters().len(), usize::from(is_resumed));
     }
-    sleep(Duration::from_secs(5)).await;
-    cluster.flood(host(7));
-    sleep(Duration::from_secs(1)).await;
-    assert_eq!(cluster.filters(), [].into(), "filtered during a pause");
 }

@@ -183,12 +183,16 @@ impl Count {
     }
 
     pub(super) fn note(&mut self, epoch: Epoch, verdict: Verdict, now: Epoch) {
-        use Verdict::{Flood, InPart, Neighbours, OtherClass, Quiet, Together, Uncounted, UnderWider};
+        use Verdict::{
+            Flood, InPart, Neighbours, OtherClass, OtherUnit, Quiet, Together, Uncounted, UnderWider,
+        };
         if epoch <= self.floor {
             return;
         }
-        let is_over = matches!(verdict, Together(_) | UnderWider(_) | Neighbours | OtherClass | InPart);
-        let is_signless = matches!(verdict, Quiet | Uncounted(_) | Neighbours | OtherClass | InPart);
+        let is_over =
+            matches!(verdict, Together(_) | UnderWider(_) | Neighbours | OtherClass | InPart | OtherUnit);
+        let is_signless =
+            matches!(verdict, Quiet | Uncounted(_) | Neighbours | OtherClass | InPart | OtherUnit);
         set(&mut self.over, epoch, is_over);
         set(&mut self.quiet, epoch, verdict == Quiet);
         set(&mut self.signless, epoch, is_signless);
@@ -269,6 +273,7 @@ impl Count {
             Verdict::Neighbours => Held::Neighbours { seconds_left },
             Verdict::OtherClass => Held::OtherClass { seconds_left },
             Verdict::InPart => Held::InPart { seconds_left },
+            Verdict::OtherUnit => Held::OtherUnit { seconds_left },
             Verdict::Unread => Held::NoReading,
             Verdict::Missing => Held::Missing(account.missing(target)),
             Verdict::SilentEdges(edges) => Held::SilentEdges(edges),

@@ -33,6 +33,8 @@ pub enum Held {
     InPart { seconds_left: u32 },
     /// Its traffic is over the limit if what this wider rule drops was going to it.
     UnderWider(IpNet),
+    /// The drops are over the limit if a kernel has counted merged segments, or packets whose framing is unknown.
+    OtherUnit { seconds_left: u32 },
 }
 
 impl fmt::Display for Held {
@@ -73,6 +75,11 @@ impl fmt::Display for Held {
             Self::InPart { seconds_left } => write!(
                 f,
                 "what its matches drop and what they spare may be over the limit together; lifted to look in {} min",
+                seconds_left.div_ceil(60)
+            ),
+            Self::OtherUnit { seconds_left } => write!(
+                f,
+                "the kernel's counters may stand for more packets or bytes than they say; lifted to look in {} min",
                 seconds_left.div_ceil(60)
             ),
             Self::Uncounted { edge, seconds_left } => write!(

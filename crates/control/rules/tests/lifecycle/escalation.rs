@@ -5,6 +5,8 @@ use floodwall_model::{
     Abilities, Action, Class, ClassSet, Crossing, Escalation, Fingerprint, Mitigation, Row, Threshold,
 };
 use floodwall_rules::{Block, Command, Measure, Withdrawal};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::rig::*;
 
@@ -68,17 +70,104 @@ fn neither_a_spike_nor_innocent_or_missing_traffic_steps_up_but_the_edges_drops_
 
 #[test]
 fn what_the_samples_do_not_prove_steps_up_only_if_the_edges_count_it() {
-    let doubted = |times_limit: u64| {
-        let mut second = seen(120);
-        second.unproved = Some(packets(times_limit * LIMIT));
-        second
-    };
+    let doubted = |times_limit: u64| Second { doubted: vec![(Class::Udp, times_limit * LIMIT)], ..seen(120) };
     let mut rig = flooded();
     assert_eq!(step_after(&mut rig, 20, &doubted(115)), Filter);
     assert_eq!(step_after(&mut rig, 20, &doubted(30)), Divert);
     assert_eq!(step_after(&mut rig, 7, &doubted(10)), Blackhole);
     assert_eq!(step_after(&mut rig, 60, &doubted(115)), Blackhole);
     assert_eq!(step_after(&mut flooded(), 7, &doubted(115).dropped([Some(60 * LIMIT); 2])), Blackhole);
+}
+
+/// A second of UDP at so many times the diversion's size, which is worth so many samples.
+fn sampled(load: f64, worth: u64, slack_seconds: f32) -> Second {
+    let count = (load * 10.0 * LIMIT as f64) as u64;
+    Second { sampling: (10 * LIMIT / worth, slack_seconds), ..Second::seen(&[(Class::Udp, count)]) }
+}
+
+#[test]
+fn chance_steps_no_flood_up_even_after_a_burst() {
+    let random = &mut StdRng::seed_from_u64(1);
+    for (worth, load) in [(20, 0.75), (100, 0.85), (150, 0.9), (400, 0.95)] {
+        let (mut rig, mut loads) = (flooded(), Vec::new());
+        for second in 0..400 {
+            let arrivals =
+                std::iter::successors(Some(0.0), |sum: &f64| Some(sum - random.random::<f64>().ln()));
+            let count = arrivals.skip(1).take_while(|sum| *sum < load * worth as f64).count();
+            loads.push(count as f64 / worth as f64);
+            let burst = if second % 40 < 2 { 5.0 } else { 0.0 };
+            assert_eq!(
+                step_after(&mut rig, 1, &sampled(loads[second] + burst, worth, 0.0)),
+                Filter,
+                "{worth}"
+            );
+        }
+        assert!(loads.iter().any(|it| *it > 1.0), "no second was over the size");
+    }
+}
+
+#[test]
+fn a_burst_lends_no_proof_to_three_seconds_that_are_just_over_a_size() {
+    let mut rig = flooded();
+    for (seconds, load) in [(10, 0.9), (2, 9.0), (5, 0.9), (3, 1.1), (15, 0.9)] {
+        assert_eq!(step_after(&mut rig, seconds, &sampled(load, 150, 0.0)), Filter);
+    }
+}
+
+#[test]
+fn samples_that_crowd_within_their_slack_step_no_flood_up() {
+    for (slack_seconds, step) in [(1.5, Filter), (0.0, Divert)] {
+        let mut rig = flooded();
+        rig.pass(8, &sampled(0.75, 1000, slack_seconds));
+        rig.pass(3, &sampled(1.3, 1000, slack_seconds));
+        assert_eq!(step_after(&mut rig, 8, &sampled(0.75, 1000, slack_seconds)), step);
+    }
+}
+
+#[test]
+fn a_flood_over_a_size_steps_up_in_time() {
+    for case @ (worth, load, slack_seconds, within) in [
+        (1000, 1.05, 0.0, 12),
+        (20, 2.0, 0.0, 7),
+        (20, 1.25, 0.0, 20),
+        (1000, 2.0, 1.3, 7),
+        (1000, 1.1, 1.3, 28),
+    ] {
+        let (mut rig, second) = (flooded(), sampled(load, worth, slack_seconds));
+        let took = (1..60).find(|_| step_after(&mut rig, 1, &second) == Divert);
+        println!("{case:?}: {took:?}");
+        assert!(took.is_some_and(|it| it <= within), "{case:?}: {took:?}");
+    }
+}
+
+#[test]
+fn doubt_about_usual_traffic_holds_back_no_step() {
+    let both = Second::seen(&[(Class::Udp, 12 * LIMIT), (Class::Tcp, 120 * LIMIT)]);
+    for doubted in [Vec::new(), vec![(Class::Tcp, 120 * LIMIT)]] {
+        let second = Second { doubted, sampling: (LIMIT / 100, 0.0), ..both.clone() };
+        assert_eq!(step_after(&mut flooded(), 7, &second), Divert);
+    }
+}
+
+#[test]
+fn export_that_comes_a_minute_late_steps_a_flood_up_unless_that_is_known_to_be_over() {
+    for (meanwhile, step) in [(seen(2).missing(90 * LIMIT), Divert), (seen(2), Filter)] {
+        let mut rig = flooded();
+        rig.pass(70, &meanwhile);
+        (rig.now.epoch() - 65..rig.now.epoch() - 60).for_each(|epoch| rig.send_readings(epoch, &seen(20)));
+        assert_eq!(step_after(&mut rig, 2, &meanwhile), step);
+        assert_eq!(steps(&rig).len(), step.strength());
+    }
+}
+
+#[test]
+fn late_export_does_not_bring_back_a_flood_that_a_rule_has_stepped_down_from() {
+    let mut rig = flooded();
+    rig.pass(60, &seen(2));
+    rig.send_readings(rig.now.epoch() - 55, &seen(3));
+    assert_eq!(step_after(&mut rig, 7, &seen(20)), Divert);
+    assert_eq!(step_after(&mut rig, 37, &seen(2)), Filter);
+    assert_eq!(step_after(&mut rig, 10, &seen(2).missing(90 * LIMIT)), Filter);
 }
 
 fn order_step(rig: &mut Rig, step: Mitigation, seconds: u32) {
@@ -337,27 +426,32 @@ fn steps(rig: &Rig) -> Vec<Mitigation> {
 
 /// A full edge drops the whole protocol, so its counter holds the usual traffic under the filter too.
 #[test]
-fn a_steady_flood_at_a_full_edge_keeps_one_step() {
+fn usual_traffic_that_a_full_edge_drops_steps_no_flood_up() {
     let mut rig = finely_matched(Threshold::Never);
-    rig.pass(100, &beside_usual(10, Class::Udp, true));
-    assert!(steps(&rig).len() <= 1, "it steps up and down");
+    rig.pass(100, &Second { is_coarse: true, ..beside_usual(10, Class::Udp, true) });
+    assert_eq!(steps(&rig), []);
 }
 
+/// A diversion's counters and a full edge's hold the usual traffic too, and must not step the rule up again.
 #[test]
-#[should_panic(expected = "usual traffic holds the blackhole")]
-fn known_issue_a_blackhole_steps_down_though_its_counter_holds_usual_traffic_of_the_floods_protocol() {
-    let mut rig = finely_matched(Threshold::Never);
-    rig.pass(7, &beside_usual(30, Class::Udp, true));
-    let step = step_after(&mut rig, 37, &beside_usual(10, Class::Udp, true));
-    assert_eq!(step, Filter, "usual traffic holds the blackhole");
+fn a_blackhole_steps_down_though_its_counter_holds_usual_traffic_of_the_floods_protocol() {
+    for (divert, below) in [(Threshold::Never, Filter), (Threshold::Above(limit(LIMIT / 2)), Divert)] {
+        let mut rig = finely_matched(divert);
+        rig.pass(7, &beside_usual(30, Class::Udp, true));
+        let shrunk = Second { is_coarse: below == Filter, ..beside_usual(10, Class::Udp, true) };
+        assert_eq!(step_after(&mut rig, 37, &shrunk), below);
+        rig.pass(100, &shrunk);
+        assert_eq!(steps(&rig), [Blackhole, below]);
+    }
 }
 
-/// A diversion's counters hold the usual traffic too, and would step the rule up again.
+/// A flood of 1.7 times the limit posts the same count as one of 1.0 beside usual traffic of 0.7. The size is 1.4.
 #[test]
-#[should_panic(expected = "usual traffic holds the blackhole")]
-fn known_issue_a_blackhole_steps_down_to_a_diversion_by_its_flood_alone() {
-    let mut rig = finely_matched(Threshold::Above(limit(LIMIT / 2)));
-    rig.pass(7, &beside_usual(30, Class::Udp, true));
-    let step = step_after(&mut rig, 50, &beside_usual(10, Class::Udp, true));
-    assert_eq!(step, Divert, "usual traffic holds the blackhole");
+fn a_count_that_may_hold_usual_traffic_and_is_not_exported_takes_no_step_either_way() {
+    let hidden =
+        |tenths| Second { is_coarse: true, ..Second::quiet().dropped([Some(tenths * LIMIT / 10), Some(0)]) };
+    let mut rig = finely_matched(Threshold::Never);
+    for (tenths, step) in [(17, Filter), (25, Blackhole), (17, Blackhole), (11, Filter)] {
+        assert_eq!(step_after(&mut rig, 60, &hidden(tenths)), step, "{tenths}");
+    }
 }

@@ -9,7 +9,7 @@ use floodwall_rules::*;
 use floodwall_wire::drops::{Counter, Dropped, Drops, Scope, Total, rule_mark};
 use floodwall_wire::edge::{Counting, EdgeReport, Orphan};
 use floodwall_wire::evidence::Evidence;
-use floodwall_wire::reading::{CustomerExport, Export, Reading, Readings};
+use floodwall_wire::reading::{CustomerExport, Export, Reading, Readings, Undoubted};
 use ipnet::IpNet;
 
 pub(crate) const VICTIM: &str = "10.0.0.7/32";
@@ -71,7 +71,12 @@ pub(crate) fn withdraw(rule: &Rule, suppress_seconds: u32) -> Command {
 /// What replicas and edges say about every ruled target in a second. `None` is silence.
 #[derive(Clone)]
 pub(crate) struct Second {
-    pub(crate) unproved: Option<Volume>,
+    /// So many of the packets that are seen in each class are doubted.
+    pub(crate) doubted: Vec<(Class, u64)>,
+    /// The packets that a sample stands for, and its slack in seconds.
+    pub(crate) sampling: (u64, f32),
+    /// The edges have no room for fingerprints.
+    pub(crate) is_coarse: bool,
     pub(crate) replicas: [Option<Told>; 3],
     pub(crate) edges: [Option<u64>; 2],
     /// The first edge cannot tell what it drops.
@@ -119,7 +124,9 @@ impl Second {
         Self {
             replicas: [told.clone(), told.clone(), told],
             edges: [Some(0); 2],
-            unproved: None,
+            doubted: Vec::new(),
+            sampling: (1, 0.0),
+            is_coarse: false,
             uncounted: false,
             stuck_at: None,
             room_for: None,
@@ -137,6 +144,19 @@ impl Second {
             with_unruled: Vec::new(),
             apart: None,
         }
+    }
+
+    fn evidence(&self, own: &ByClass) -> Vec<Undoubted> {
+        let (weight, slack_seconds) = self.sampling;
+        let doubted = ByClass::from_iter(self.doubted.iter().map(|(class, count)| (*class, packets(*count))));
+        let each = own.iter().flat_map(|(class, all)| {
+            let hit = ByClass::from_iter(self.hit.clone()).sum(class.into());
+            [(true, hit), (false, all.less(hit + doubted.sum(class.into())))].map(|(is_hit, volume)| {
+                let squares = [volume.packets, 1500 * volume.bytes].map(|sum| (sum * weight) as f32);
+                Undoubted { class, is_hit, volume, squares, slack_seconds }
+            })
+        });
+        each.collect()
     }
 
     pub(crate) fn missing(mut self, allowance: u64) -> Self {
@@ -530,7 +550,7 @@ impl Rig {
                 target: filter.target,
                 export: Export {
                     own: part(&filter, 1),
-                    unproved: second.unproved,
+                    evidence: second.evidence(&part(&filter, 1)),
                     more: (missing_part == 0.0).then_some(Volume::ZERO),
                     judged: part(&filter, 1).iter().chain(second.with_unruled.clone()).collect(),
                     hit: second.hit.iter().copied().collect(),
@@ -649,6 +669,7 @@ impl Rig {
                 is_measured: second.measured[index],
                 pollers: second.pollers,
                 can_blackhole: second.abilities.blackhole,
+                coarse: self.ledger.filters().filter(|_| second.is_coarse).map(|it| it.target).collect(),
                 filters,
                 uncounted,
             });

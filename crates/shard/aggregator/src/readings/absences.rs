@@ -40,6 +40,10 @@ pub(super) struct Absence {
 }
 
 impl Absence {
+    pub(super) fn reason(&self) -> Option<Reason> {
+        if let Lack::Gap(_, gap) = &self.lack { Some(gap.reason) } else { None }
+    }
+
     pub(super) fn is_whole(&self) -> bool {
         !matches!(self.kind, Kind::Gap { part, .. } if part < 1.0)
     }

@@ -135,6 +135,13 @@ impl Flood {
             (epoch - Epoch::from(is_onset)..=epoch)
                 .for_each(|second| self.note_carriers(&brought(second..second + 1)));
         }
+        if let Some(known) = self.carriers.as_mut().filter(|_| is_flooded)
+            && (known.framing.is_none() || self.proved_in >= Some(epoch))
+            && let Some(framing) = sources.detector.framing(target, classes)
+            && known.framing.replace(framing) != Some(framing)
+        {
+            self.told_in = None;
+        }
         for (_, attributed) in Vec::from_iter(self.next.extract_if(.., |(second, _)| *second <= epoch)) {
             self.note_carriers(if is_flooded { &attributed } else { &[] });
         }

@@ -1,6 +1,7 @@
 //! Reads a second from its window, where the alarms lack some of it.
 //!
-//! Alarms are exact, but none is sent again after a cut, and they begin only when a target is watched. A window has it all in
+//! Alarms are exact, but none is sent again after a cut, and they begin only when a target is watched. Where slack
+//! changes, they also misplace some samples. A window has it all in
 //! the end. It also has the traffic of trusted sources, and may mix a light host with its neighbours, so it is sure only of
 //! an upper bound.
 
@@ -22,6 +23,8 @@ pub struct Mending {
     pub(crate) epoch: Epoch,
     pub(super) plan: Arc<Plan>,
     pub(super) is_complete: bool,
+    /// Every record in the window is sound, and belongs there.
+    pub(super) is_believed: bool,
     pub(super) targets: Vec<Lacking>,
 }
 
@@ -29,7 +32,7 @@ pub struct Mending {
 pub(super) struct Lacking {
     pub(super) target: IpNet,
     pub(super) cells: Cells,
-    /// What the alarms have shown.
+    /// What the alarms have surely shown.
     pub(super) own: ByClass,
     /// The part of the flood that the window lacks too.
     pub(super) lacking: Option<f32>,
@@ -61,7 +64,7 @@ impl Mending {
     /// `counts` has the upper bound of each of the cells' terms, and how far the truth may be below that.
     fn export(
         &self,
-        Lacking { target, cells, own, lacking }: &Lacking,
+        Lacking { target, cells, own: sure, lacking }: &Lacking,
         counts: &[(ByClass, Volume)],
     ) -> Export {
         let (mut added, mut taken) = (ByClass::default(), ByClass::default());
@@ -76,7 +79,7 @@ impl Mending {
                 .for_each(|(class, it)| taken.add(class, it));
         }
         let doubt = |skipped| counts.iter().skip(skipped).map(|(_, doubt)| *doubt).sum::<Volume>();
-        let (policy, mut own) = (&self.plan.policy, own.clone());
+        let (policy, mut own) = (&self.plan.policy, sure.clone());
         if policy.trusted.is_empty()
             && !policy
                 .never_block
@@ -101,6 +104,7 @@ impl Mending {
             judged: whole.unwrap_or(&own).clone(),
             lacking: whole.and(*lacking),
             lacks_senders: true,
+            unsure: if self.is_believed { ByClass::default() } else { own.less(sure) },
             own,
             ..Export::default()
         }

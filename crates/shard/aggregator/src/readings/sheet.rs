@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use floodwall_account::cells::Cells;
-use floodwall_alarm::{Seen, TARGETS, spread};
-use floodwall_model::{ByClass, Class, ClassSet, Epoch, Plan, Volume};
+use floodwall_alarm::{Sampled, Seen, TARGETS, spread};
+use floodwall_model::{ByClass, Class, Epoch, Plan, Volume};
 use floodwall_wire::evidence::Evidence;
+use floodwall_wire::gap::Reason;
 use floodwall_wire::query::Status;
 use floodwall_wire::reading::{CustomerExport, Export, Reading, Readings};
 use ipnet::IpNet;
@@ -25,6 +26,8 @@ pub(super) struct Sheet<'a> {
     epoch: Epoch,
     window: &'a Window,
     absences: Vec<Absence>,
+    /// The window may hold records that belong in other seconds.
+    is_disturbed: bool,
     sources: &'a Sources<'a>,
     plan: &'a Arc<Plan>,
     readings: Vec<Reading>,
@@ -54,6 +57,7 @@ impl<'a> Sheet<'a> {
         Self {
             epoch,
             window,
+            is_disturbed: absences.iter().filter_map(Absence::reason).any(Reason::may_misplace),
             absences,
             sources,
             plan: sources.plans.at(epoch),
@@ -109,7 +113,7 @@ impl<'a> Sheet<'a> {
     fn read(&self, target: IpNet, cells: &Cells, flood: &mut Flood) -> Entry {
         let Self { epoch, window, sources, .. } = *self;
         let seen = sources.detector.reading(target, epoch);
-        let Traffic { own, judged } = Traffic::of((target, epoch), &seen, cells, sources);
+        let Traffic { own, sampled, judged } = Traffic::of((target, epoch), &seen, cells, sources);
         let is_flooded = flood.handle_second((target, epoch), seen.load, &self.absences, sources);
 
         let absences = || self.absences.iter().enumerate();
@@ -123,20 +127,27 @@ impl<'a> Sheet<'a> {
         let is_short = window.status == Status::Complete
             && (!flood.has_backfill((target, epoch), sources) || sources.detector.lacks_copy(target, epoch));
         let has_all_alarms = is_watched
+            && seen.is_steady
             && !is_short
             && !sources.detector.has_forgotten(target, epoch)
             && !self.absences.iter().any(|it| it.is_counted);
+        // A complete window vouches for all of its records.
+        let doubted = sampled.doubted.iter().filter(|_| window.status != Status::Complete);
+        let loose = sampled.loose.iter().filter(|_| self.is_disturbed || !seen.is_steady);
+        let unsure = ByClass::from_iter(doubted.chain(loose));
         if is_flooded && window.status != Status::Complete {
-            flood.keep_early(epoch, cells.inner_attacks(), &own);
+            flood.keep_early(epoch, cells.inner_attacks(), &own.less(&unsure));
         }
         let mut to_mend = None;
         if !has_all_alarms && !window.is_pending() && !sources.is_behind && !self.plan.is_spread(target) {
             let lacking =
                 flood.doubt(absences().filter(|(_, it)| !it.is_counted), [epoch, sources.epoch]).lacking;
-            let own = flood.with_early(epoch, cells.inner_attacks(), &own);
+            let own = flood.with_early(epoch, cells.inner_attacks(), &own.less(&unsure));
             to_mend = Some(Lacking { target, cells: cells.clone(), own, lacking });
         }
         let unheard = flood.matched.iter().next().map(|class| (class, flood.unheard_in(epoch, sources)));
+        let has_sizes =
+            self.plan.customers.row_around(target).is_some_and(|it| it.escalation.sizes().next().is_some());
         let export = Export {
             hit: seen
                 .hit
@@ -145,7 +156,8 @@ impl<'a> Sheet<'a> {
                 .collect(),
             // A flood's own seconds need none.
             judged_hit: seen.hit_in_span.iter().copied().filter(|_| seen.load < 1.0).collect(),
-            unproved: sources.detector.unproved(target, epoch, own.sum(ClassSet::ALL)),
+            unsure,
+            evidence: if has_sizes { sampled.evidence } else { Vec::new() },
             own,
             more: (has_all_alarms && window.status == Status::Complete).then_some(Volume::ZERO),
             inner_attacks: cells.inner_attacks() as u32,
@@ -171,7 +183,18 @@ impl<'a> Sheet<'a> {
     }
 
     pub(super) fn finish(self, read: &mut Read) {
-        let Self { epoch, window, absences, sources, plan, mut readings, named, to_mend, customers } = self;
+        let Self {
+            epoch,
+            window,
+            absences,
+            sources,
+            plan,
+            mut readings,
+            named,
+            to_mend,
+            customers,
+            is_disturbed,
+        } = self;
         readings.iter_mut().for_each(|reading| reading.missing.dedup());
         let missing = named
             .into_iter()
@@ -188,7 +211,15 @@ impl<'a> Sheet<'a> {
         }));
         if !to_mend.is_empty() {
             let is_complete = window.status == Status::Complete;
-            read.mendings.push(Mending { epoch, plan: plan.clone(), is_complete, targets: to_mend });
+            let is_believed =
+                !is_disturbed && absences.iter().all(|it| it.reason() != Some(Reason::Impossible));
+            read.mendings.push(Mending {
+                epoch,
+                plan: plan.clone(),
+                is_complete,
+                is_believed,
+                targets: to_mend,
+            });
         }
     }
 }
@@ -206,9 +237,10 @@ pub(super) fn inner_rows(epoch: Epoch, floods: &Floods, sources: &Sources) -> Op
     Some(Evidence::Readings(Readings { epoch, inner_rows, ..Readings::default() }))
 }
 
-/// The fields of an [`Export`] that have these names.
+/// The fields of an [`Export`] that have these names, and the samples of `own`.
 struct Traffic {
     own: ByClass,
+    sampled: Sampled,
     judged: Vec<(Class, Volume)>,
 }
 
@@ -220,13 +252,15 @@ impl Traffic {
         &Sources { detector, .. }: &Sources,
     ) -> Self {
         if target.prefix_len() == target.max_prefix_len() {
-            let own =
-                seen.in_second.iter().copied().filter(|(class, _)| cells.classes_at(target).contains(*class));
-            return Self { own: own.collect(), judged: seen.classes.clone() };
+            let classes = cells.classes_at(target);
+            let own = seen.in_second.iter().copied().filter(|(class, _)| classes.contains(*class)).collect();
+            return Self { own, sampled: seen.sampled.only(classes), judged: seen.classes.clone() };
         }
         let with_unruled = detector.with_unruled(target, epoch);
+        let (own, sampled) = detector.traffic(target, epoch, |part| cells.classes_at(part));
         Self {
-            own: detector.traffic(target, epoch, |part| cells.classes_at(part)),
+            own,
+            sampled,
             judged: if with_unruled.is_empty() { seen.classes.clone() } else { with_unruled },
         }
     }

@@ -5,19 +5,24 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use floodwall_model::{
-    ByClass, Class, ClassLimit, ClassSet, Crossing, Epoch, Level, Row, Time, Volume, subnet_of,
+    ByClass, Class, ClassLimit, ClassSet, Crossing, Epoch, Level, Portion, Row, Time, Volume, subnet_of,
 };
 use floodwall_wire::alarm::{SLICE_MS, TOTAL_SLICES};
 use floodwall_wire::dual::Source;
+use floodwall_wire::reading::Framing;
 use ipnet::IpNet;
 use itertools::Itertools;
 
 use super::aside::{Aside, inside};
-use super::series::{Amount, Piece, Series, Share, Slice, units};
+use super::sampled::{Sampled, is_steady};
+use super::series::{Age, Amount, Piece, Series, Share, Slice, units};
 use super::track::Test;
 use super::tree::Node;
 use super::{CollectorId, Detector};
 use crate::{HORIZON, SECOND};
+
+/// A flood's second is read a few seconds late, so its framing is that of so many slices.
+const FRAMED: Slice = 5 * SECOND;
 
 /// A target's own traffic, doubted or not: all that is not trusted, less what narrower rules match or will, and less what
 /// goes to never-block ranges inside it.
@@ -27,7 +32,11 @@ pub struct Seen {
     pub classes: Vec<(Class, Volume)>,
     /// In the second itself.
     pub in_second: Vec<(Class, Volume)>,
-    /// The part of that which the finer matches of the target's rule surely hit.
+    /// How far that may be believed.
+    pub sampled: Sampled,
+    /// Its samples have kept their slack, so that a window would count the same.
+    pub is_steady: bool,
+    /// The part of it which the finer matches of the target's rule surely hit.
     pub hit: Vec<(Class, Volume)>,
     /// The same for the busiest span.
     pub hit_in_span: Vec<(Class, Volume)>,
@@ -42,7 +51,7 @@ impl Detector {
     /// How a watched prefix fared in one second. Nothing is seen of one that no row covers.
     pub fn reading(&self, target: IpNet, epoch: Epoch) -> Seen {
         let Some(row) = self.plan.customers.row_around(target) else {
-            return Seen::default();
+            return Seen { is_steady: true, ..Seen::default() };
         };
         let second = self.slices_of(epoch);
         let (mut shares, mut past) = (Vec::new(), Vec::new());
@@ -50,7 +59,7 @@ impl Detector {
         self.tree.own((target, row, Test::Chosen), reach(&second), recent, |_, share| past.push(*share));
         shares.append(&mut past);
         if shares.is_empty() {
-            return Seen::default();
+            return Seen { is_steady: true, ..Seen::default() };
         }
         let (load, span) = busiest_span(&shares, target, row, &second);
         let is_fine = self.tree.fine.contains_key(&target);
@@ -58,6 +67,8 @@ impl Detector {
         Seen {
             classes: by_class(shares.iter(), &span),
             in_second: by_class(shares.iter(), &second),
+            sampled: Sampled::of(shares.iter(), &second),
+            is_steady: is_steady(&shares, &second),
             hit: by_class(hit(), &second),
             hit_in_span: by_class(hit(), &span),
             busiest: if load < 1.0 { self.busiest(target, row, &second) } else { Vec::new() },
@@ -68,30 +79,41 @@ impl Detector {
     /// [`Seen::classes`] together with what the target's rule matches of the floods inside it that no rule has answered.
     /// A pause or a withdrawal can keep them so for good. Empty if there are none.
     pub fn with_unruled(&self, target: IpNet, epoch: Epoch) -> Vec<(Class, Volume)> {
-        let has_any =
-            self.tree.tracks_inside(target).any(|(_, it)| it.proved[Test::Chosen as usize].is_some());
-        let Some(row) = self.plan.customers.row_around(target).filter(|_| has_any) else {
+        let Some(row) = self.plan.customers.row_around(target).filter(|_| self.has_unruled(target)) else {
             return Vec::new();
         };
-        let matched = self.tree.rules.get(&target).copied().unwrap_or_default().as_matched();
-        let (case, second) = ((target, row, Test::Chosen), self.slices_of(epoch));
-        let part = |aside: Aside, is_matched: bool| {
-            let (mut recent, mut past, from) = (Vec::new(), Vec::new(), reach(&second).start);
+        let second = self.slices_of(epoch);
+        let shares =
+            self.with_inner_floods((target, row), reach(&second).start).map(|(_, it)| *it).collect_vec();
+        by_class(shares.iter(), &busiest_span(&shares, target, row, &second).1)
+    }
+
+    fn has_unruled(&self, target: IpNet) -> bool {
+        self.tree.tracks_inside(target).any(|(_, it)| it.proved[Test::Chosen as usize].is_some())
+    }
+
+    /// That traffic from a slice on, each share with what it went to.
+    fn with_inner_floods(
+        &self,
+        (target, row): (IpNet, &Row),
+        from: Slice,
+    ) -> std::vec::IntoIter<(IpNet, &Share)> {
+        let matched = self.tree.rules.get(&target).copied().filter(|_| self.has_unruled(target));
+        let is_matched =
+            |share: &Share| matched.is_some_and(|it| share.tag.needs().without(it.as_matched()).is_empty());
+        let part = |aside: Aside, of_matched: bool| {
+            let (mut recent, mut past) = (Vec::new(), Vec::new());
             self.tree.all_but(
                 &aside,
-                case,
+                (target, row, Test::Chosen),
                 from..Slice::MAX,
-                |it| recent.push(it.share),
-                |_, it| past.push(*it),
+                |it| recent.push((self.destination(it), &it.share)),
+                |to, it| past.push((to, it)),
             );
-            recent
-                .into_iter()
-                .chain(past)
-                .filter(move |it| it.tag.needs().without(matched).is_empty() == is_matched)
+            recent.into_iter().chain(past).filter(move |(_, it)| is_matched(it) == of_matched)
         };
-        let others = part(self.tree.aside(target, Test::Chosen), false);
-        let shares = part(self.tree.ruled_or_spared(target), true).chain(others).collect_vec();
-        by_class(shares.iter(), &busiest_span(&shares, target, row, &second).1)
+        let inner = matched.into_iter().flat_map(|_| part(self.tree.ruled_or_spared(target), true));
+        inner.chain(part(self.tree.aside(target, Test::Chosen), false)).collect_vec().into_iter()
     }
 
     /// How many logs a reading of a target goes through, up to `most`.
@@ -111,8 +133,13 @@ impl Detector {
 
     /// A second's traffic to a target's own row, in the classes that are given for each part of it. Never-block ranges
     /// count only while the flood is on them.
-    pub fn traffic(&self, target: IpNet, epoch: Epoch, classes_at: impl Fn(IpNet) -> ClassSet) -> ByClass {
-        let Some(row) = self.plan.customers.row_around(target) else { return ByClass::default() };
+    pub fn traffic(
+        &self,
+        target: IpNet,
+        epoch: Epoch,
+        classes_at: impl Fn(IpNet) -> ClassSet,
+    ) -> (ByClass, Sampled) {
+        let Some(row) = self.plan.customers.row_around(target) else { return Default::default() };
         let track = self.tree.nodes.get(&target).and_then(|node| node.track.as_ref());
         let is_on_spared = track.is_some_and(|it| it.proved[Test::Spared as usize].is_some())
             && !self.tree.rules.contains_key(&target);
@@ -127,7 +154,31 @@ impl Detector {
         );
         let counted =
             recent.into_iter().chain(past).filter(|(to, share)| classes_at(*to).contains(share.tag.class()));
-        by_class(counted.map(|(_, share)| share), &second).into_iter().collect()
+        let shares = counted.map(|(_, share)| share).collect_vec();
+        (
+            by_class(shares.iter().copied(), &second).into_iter().collect(),
+            Sampled::of(shares.into_iter(), &second),
+        )
+    }
+
+    /// What the latest specimens of a target show of its packets in some classes.
+    pub fn framing(&self, target: IpNet, classes: ClassSet) -> Option<Framing> {
+        let summary = &self.described.get(&target)?.summary;
+        let view = summary.view(self.slice(self.now), |it| classes.contains(it.portion.class));
+        let (mut all, mut link_bytes, mut segments) = (0.0, 0.0, Vec::new());
+        for (_, Portion { shape, class, amounts: [packets, bytes], .. }) in view.arriving(FRAMED) {
+            let Some(length) = shape.headers().length else { continue };
+            (all, link_bytes) = (all + packets, link_bytes + bytes - packets * f32::from(length));
+            segments.extend((class == Class::Tcp).then_some((length, packets)));
+        }
+        segments.sort_by_key(|(length, _)| *length);
+        let mut half = segments.iter().map(|(_, packets)| packets).sum::<f32>() / 2.0;
+        let median = segments.into_iter().find(|(_, packets)| {
+            half -= packets;
+            half <= 0.0
+        });
+        let segment_bytes = median.map(|(length, _)| length);
+        (all > 0.0).then(|| Framing { link_bytes: (link_bytes / all).round() as u8, segment_bytes })
     }
 
     /// A total names only the first address of its host or subnet.
@@ -264,19 +315,14 @@ impl Detector {
             if like.prefix_len() <= target.prefix_len() {
                 continue;
             }
-            let (mut recent, mut past, mut totals) = (Vec::new(), Vec::new(), Vec::new());
-            self.tree.own(
-                (target, row, Test::Chosen),
-                second.start..Slice::MAX,
-                |piece| match piece.source {
-                    Piece::TOTAL => totals.push(&piece.share),
-                    _ => recent.push((piece.host, &piece.share)),
-                },
-                |to, share| past.extend((to.prefix_len() >= like.prefix_len()).then_some((to.addr(), share))),
-            );
-            let mut members = BTreeMap::<IpNet, Vec<&Share>>::new();
-            for (host, share) in recent.into_iter().chain(past).filter(|(_, it)| it.first() < second.end) {
-                members.entry(row.target(level, host)).or_default().push(share);
+            let (mut members, mut totals) = (BTreeMap::<IpNet, Vec<&Share>>::new(), Vec::new());
+            let shares = self.with_inner_floods((target, row), second.start);
+            for (to, share) in shares.filter(|(_, it)| it.first() < second.end) {
+                if to.prefix_len() >= like.prefix_len() {
+                    members.entry(row.target(level, to.addr())).or_default().push(share);
+                } else if share.age == Age::Recent {
+                    totals.push(share);
+                }
             }
             let mut chosen = BTreeSet::new();
             for (limit, unit) in Test::BuiltIn.limits(row, like).into_iter().cartesian_product(0..2) {
@@ -286,7 +332,7 @@ impl Detector {
                 });
                 chosen.insert(sums.max().map(|(_, member)| *member));
             }
-            // A total names no host, so all of it may be any one's.
+            // A subnet's total names no host, so all of it may be any one's.
             busiest.extend(chosen.into_iter().map(|member| {
                 let own = member.into_iter().flat_map(|member| &members[&member]);
                 (level, by_class(own.chain(&totals).copied(), second))

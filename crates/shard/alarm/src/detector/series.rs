@@ -100,10 +100,27 @@ pub(super) enum Age {
 }
 
 /// How heavy some samples are. It rises by two for each doubling of the sampling rate, and by one for jumbo frames.
+///
+/// A total has samples of any weight and slack, and so is tagged as doubted. If they were not, its grade says so.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Grade(u8);
 
 impl Grade {
+    const OF_TOTAL: u8 = 1 << 7;
+    const THIN: u8 = 1 << 6;
+
+    /// That of a total whose samples are evidence. Their mean slack is rounded up, so that few kinds are folded.
+    pub(super) fn of_total(slack: u16, is_thin: bool) -> Self {
+        let code = (4.0 * (f64::from(slack) + 1.0).log2()).ceil() as u8;
+        Self(Self::OF_TOTAL | (u8::from(is_thin) * Self::THIN) | code.min(Self::THIN - 1))
+    }
+
+    /// Those two again, if it is of such a total.
+    pub(super) fn as_total(self) -> Option<(f64, bool)> {
+        let code = self.0.checked_sub(Self::OF_TOTAL)?;
+        Some(((f64::from(code % Self::THIN) / 4.0).exp2() - 1.0, code >= Self::THIN))
+    }
+
     #[inline]
     pub(super) fn of(rate: u32, packets: u64, bytes: u64) -> Self {
         let is_jumbo = bytes > packets.saturating_mul(2 * FULL_PACKET_BYTES as u64);

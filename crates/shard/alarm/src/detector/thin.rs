@@ -69,6 +69,11 @@ impl Thin {
         if 2.0 * code == Self::FACTORS { Self::NO } else { Self(Self::FIRST_FACTOR + code as u8) }
     }
 
+    /// Whether it is of flows, and not of a second's sum.
+    pub(super) fn is_flows(self) -> bool {
+        self.packets().is_some()
+    }
+
     fn packets(self) -> Option<Slice> {
         THIN_PACKETS.contains(&self.0).then_some(self.0.into())
     }

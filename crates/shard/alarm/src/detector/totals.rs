@@ -46,13 +46,8 @@ impl Detector {
             || self.watchlist.is_plain(target)
             || self.ration.is_on
             || self.is_behind;
-        // A total has lost the slack, the weights and the doubts by which a step's size is proved.
-        let is_sized = || {
-            self.plan.customers.row_around(target).is_some_and(|row| row.escalation.sizes().next().is_some())
-        };
-        let is_allowed = is_heavy
-            || self.mutes_until.is_some()
-            || (self.spares.allow_totals(have_begun, self.now) && (have_begun || is_storm || !is_sized()));
+        let is_allowed =
+            is_heavy || self.mutes_until.is_some() || self.spares.allow_totals(have_begun, self.now);
         let may = has_totals && is_allowed && (target == target.addr().into() || holds_no_other());
         let track = self.tree.track(target).filter(|track| may && !track.is_quiet);
         let classes = |track: &mut Track| {

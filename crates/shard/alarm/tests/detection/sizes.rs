@@ -1,84 +1,99 @@
-//! What a ruled flood's readings prove of its size.
+//! What a ruled flood's readings say of its size, whether it travels as sums or as totals.
 
-use std::ops::Range;
-
+use floodwall_alarm::Sampled;
 use floodwall_model::Class::Udp;
-use floodwall_model::{Escalation, Limit, Row, Threshold, Volume};
+use floodwall_model::{ByClass, Class, ClassSet, Headers};
+use floodwall_sketch::Treatment;
+use floodwall_wire::reading::Undoubted;
 use ipnet::IpNet;
-use itertools::iproduct;
 
 use crate::rig::*;
 
-/// A row whose blackhole's size is worth so many samples.
-fn sized(worth: u64) -> Row {
-    let blackhole = Threshold::Above(Limit { pps: worth * u64::from(RATE), ..Limit::NONE });
-    let escalation = Escalation { blackhole, ..Escalation::NONE };
-    Row { escalation, ..row("10.1.0.0/16", [worth / 4, 1 << 20, 1 << 20]) }
+/// One second of a flood of 1,000 samples a second, once it has been changed, as sums and as totals.
+fn read(change: impl Fn(&mut Shard)) -> [Sampled; 2] {
+    let [(as_sums, many), (as_totals, few)] = [None, Some(Udp.into())].map(|rule| {
+        let target = IpNet::from(victim()[0]);
+        let mut shard = Shard::with_collectors(vec![row("10.1.0.0/16", [250, 1 << 20, 1 << 20])], 1);
+        shard.commits = false;
+        shard.set_rule(target, rule);
+        shard.detector.set_reading(target, true);
+        shard.send(&victim(), Udp, 1000, 2000..24_000);
+        change(&mut shard);
+        shard.play_until(23_000);
+        (shard.detector.reading(target, START.epoch() + 18).sampled, shard.sums)
+    });
+    assert!(2 * few < many, "the ruled flood took {few} sums, and the other {many}");
+    [as_sums, as_totals]
 }
 
-fn ruled(row: Row) -> Shard {
-    let mut shard = Shard::with_collectors(vec![row], 1);
-    shard.set_rule(victim()[0].into(), Some(Udp.into()));
-    shard
+fn is_about(value: f64, expected: f64) -> bool {
+    (0.97..1.03).contains(&(value / expected))
 }
 
-/// The first second that is read as over the size, and the first that is proved to be.
-fn first_over(shard: &mut Shard, worth: u64, seconds: Range<i64>) -> [Option<i64>; 2] {
-    let (target, mut first) = (IpNet::from(victim()[0]), [None; 2]);
+#[test]
+fn a_reading_has_the_weights_of_its_samples() {
+    for sampled in read(|_| {}) {
+        let [Undoubted { volume, squares, slack_seconds, .. }] = sampled.evidence[..] else {
+            panic!("{sampled:?}")
+        };
+        assert!(is_about(volume.packets as f64, 1e6) && is_about(squares[0].into(), 1e9), "{sampled:?}");
+        assert_eq!(
+            (slack_seconds, sampled.loose, sampled.doubted),
+            (0.0, ByClass::default(), ByClass::default())
+        );
+    }
+}
+
+#[test]
+fn it_has_their_slack() {
+    for sampled in read(|shard| shard.doubt_times(1000)) {
+        assert!((1.0..1.2).contains(&sampled.evidence[0].slack_seconds), "{sampled:?}");
+        assert!((490_000..560_000).contains(&sampled.loose.sum(ClassSet::ALL).packets), "{sampled:?}");
+    }
+}
+
+#[test]
+fn a_second_is_unsteady_where_its_samples_heap_up_because_their_slack_ends() {
+    let (mut shard, target) = (shard(), IpNet::from(victim()[0]));
+    shard.set_rule(target, Some(Udp.into()));
     shard.detector.set_reading(target, true);
-    for second in seconds {
-        shard.play_until(1000 * second + 3000);
-        let epoch = START.epoch() + second;
-        let read: Volume = shard.detector.reading(target, epoch).in_second.iter().map(|it| it.1).sum();
-        let proved = read.less(shard.detector.unproved(target, epoch, read).unwrap_or_default());
-        for (first, size) in first.iter_mut().zip([read, proved]) {
-            *first = first.or((size.packets > worth * u64::from(RATE)).then_some(second));
-        }
-    }
-    first
-}
-
-#[test]
-fn chance_proves_no_size() {
-    for (worth, load) in [(20, 0.75), (150, 0.9)] {
-        let (mut shard, pps) = (ruled(sized(worth)), load * worth as f64 * f64::from(RATE));
-        shard.sample_at_random(&victim(), sample(victim()[0], Udp, START), pps, 2000..90_000);
-        let [read, proved] = first_over(&mut shard, worth, 0..90);
-        assert_eq!((read.is_some(), proved), (true, None), "{worth}");
+    shard.send(&victim(), Udp, 1000, 2000..24_000);
+    let early = shard.samples.iter_mut().filter(|(at, _)| at.ms_since(START) < 12_000);
+    early.for_each(|(_, sample)| sample.slack.late_ms = 800);
+    for second in 8..16 {
+        shard.play_until(1000 * second + 3500);
+        let seen = shard.detector.reading(target, START.epoch() + second);
+        let is_true = is_about(seen.in_second[0].1.packets as f64, 1e6);
+        assert!(
+            is_true == (second != 12) && seen.is_steady != (12..14).contains(&second),
+            "{second}: {seen:?}"
+        );
     }
 }
 
 #[test]
-fn samples_that_crowd_within_their_slack_prove_no_size() {
-    let mut shard = ruled(sized(1000));
-    shard.send(&victim(), Udp, 750, 2000..10_000);
-    shard.send(&victim(), Udp, 1100, 10_000..13_000);
-    shard.doubt_times(1500);
-    let [read, proved] = first_over(&mut shard, 1000, 0..16);
-    assert_eq!((read.is_some(), proved), (true, None));
-}
-
-#[test]
-fn a_flood_over_a_size_proves_it_in_time() {
-    let cases =
-        [(1000, 1.05, 0, 2), (20, 2.0, 0, 2), (20, 1.2, 0, 10), (1000, 2.0, 1300, 3), (1000, 1.1, 1300, 17)];
-    for case @ ((worth, load, slack_ms, within), onset) in iproduct!(cases, [2000, 2400]) {
-        let mut shard = ruled(sized(worth));
-        shard.send(&victim(), Udp, (load * worth as f64) as i64, onset..24_000);
-        shard.doubt_times(slack_ms);
-        let [_, proved] = first_over(&mut shard, worth, 0..22);
-        assert!(proved.is_some_and(|second| second <= 2 + within), "{case:?}: {proved:?}");
+fn doubted_samples_are_no_evidence() {
+    let doubt = |shard: &mut Shard| {
+        shard.samples.iter_mut().step_by(4).for_each(|(_, sample)| sample.treatment = Treatment::Doubted);
+    };
+    for sampled in read(doubt) {
+        let amounts = [sampled.evidence[0].volume, sampled.doubted.sum(ClassSet::ALL)];
+        assert!(
+            is_about(amounts[0].packets as f64, 75e4) && is_about(amounts[1].packets as f64, 25e4),
+            "{sampled:?}"
+        );
     }
 }
 
-/// Its totals began before its row had a size.
 #[test]
-#[should_panic(expected = "chance is taken for a proof")]
-fn known_issue_chance_in_a_flood_that_goes_as_totals_proves_no_size() {
-    let mut shard = ruled(Row { escalation: Escalation::NONE, ..sized(20) });
-    shard.sample_at_random(&victim(), sample(victim()[0], Udp, START), 15.0 * f64::from(RATE), 2000..90_000);
-    shard.play_until(15_000);
-    shard.replan(vec![sized(20)], 16);
-    let [_, proved] = first_over(&mut shard, 20, 20..90);
-    assert_eq!(proved, None, "chance is taken for a proof");
+fn a_floods_framing_is_what_its_samples_have_beyond_their_ip_packets() {
+    let (mut shard, target) = (shard(), IpNet::from(victim()[0]));
+    shard.send(&victim(), Class::Tcp, 1000, 2000..6000);
+    for (_, sample) in &mut shard.samples {
+        (sample.bytes, sample.shape) = (618, Headers { length: Some(600), ..sample.shape.headers() }.into());
+    }
+    shard.play_until(4500);
+    let framing = shard.detector.framing(target, Class::Tcp.into()).unwrap();
+    assert_eq!((framing.link_bytes, framing.segment_bytes), (18, Some(600)));
+    assert_eq!(shard.detector.framing(target, Udp.into()), None);
 }

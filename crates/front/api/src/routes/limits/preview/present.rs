@@ -109,7 +109,7 @@ impl Second {
         let (open, named) = (hiding(rules, found), BTreeSet::from_iter(found.iter().map(|it| it.target)));
         self.add_hidden(open.iter().map(|(target, second)| (*target, perhaps_hidden(second))));
         let by_class = open.iter().filter_map(|(target, second)| {
-            let of = |classes| second.seen(classes).least + second.hidden(classes).unwrap_or(ANY_AMOUNT);
+            let of = |classes| second.exported(classes) + second.hidden(classes).unwrap_or(ANY_AMOUNT);
             let finding =
                 Finding::judge_classes(trial.plan.customers.row_around(*target)?, *target, of, epoch)?;
             Some(Finding { peak: of(ClassSet::ALL), ..finding }.under_policy(&trial.plan))
