@@ -12,3 +12,5 @@
 - A proof for each class would never pass a flood that is spread over many.
 
 **A wrong guess.** The first build took a ruled flood's sums to be at hand. They travel as totals, which are all marked as doubted, so a steady flood at 1.05 times a size was never proved, and what seemed proved fell each second. The test of floods that must step up caught it. Rows with a size now keep their sums while the replica can afford them, and totals are taken at their word. The other choice for totals was that the heaviest floods never step up.
+
+This design was [replaced](what-is-sure.md) after 0.7.0.

@@ -12,8 +12,6 @@
 
 **Tests:** `sizes::` in `crates/shard/alarm/tests/detection`, and `what_the_samples_do_not_prove_steps_up_only_if_the_edges_count_it`. In `regressions/edges/` they are `agents_backlog_blackholes_a_host`, `clock_step_blackholes_a_host`, `impossible_records_blackhole_a_host` and `chance_blackholes_a_host`.
 
-## What remains
+## What remained
 
-A record's peak still takes those readings for a lower end. It was 138 kpps for 100 after a stall, 230 for 200 after a step, and 500 for 100 beside impossible records. The `…_a_peak` scripts of the same stories show it.
-
-A flood that travels as totals steps up with no proof, as before, since a total has no slack, weights or doubts. Totals begin when a target has 5,000 recent sums, in a storm or an overload, or while its row has no size, and last until the flood is quiet. `known_issue_chance_in_a_flood_that_goes_as_totals` shows it. The same holds for what only a window shows, when alarms were lost, and the proof does not read [thin flows](../thin-flows.md) in their other ways. Those two were only read in the code.
+A record's peak took those readings for a lower end, and a flood that travelled as totals stepped up with no proof. [Readings now say what is sure](../what-is-sure.md), which replaced this fix and its tests in Rust.

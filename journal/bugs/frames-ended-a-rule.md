@@ -1,7 +1,5 @@
 # A rule ends in mid-flood, since the export counts frames and nftables does not
 
-This bug is open.
-
 **Found by** an independent, model-run test of the connectors.
 
 **How it shows.** sFlow samples behind an nftables edge, and a row's action is a rate limit. A flood of bare SYNs goes on at 1.17 times its limit in packets. Its load is given as at most 0.84, and its rule ends after 60 s (in every run). With a plain drop, bare SYNs at 1.4 times a limit in bits read as 0.88, and their rule ends too.
@@ -10,4 +8,6 @@ This bug is open.
 
 **A fix that was undone.** Behind a kernel's edge, 52 bytes of each exported packet were taken to pass a rate limit free. The flood then read as 1.16, and kept its rule. But another independent, model-run test sampled ahead of the edge, and innocent small packets at 0.75 and 0.85 times the limit stayed rate-limited for good. That is worse than a gap which closes by itself. A right fix needs each router's unit in the readings.
 
-**Tests.** `known_issue_as_many_frames_may_pass_a_rate_limit_as_their_packets_fit_in_it` and `known_issue_drops_that_are_over_a_limit_in_frames_are_not_quiet` are expected to fail.
+**Fix.** The replicas tell [the framing of the flood's own samples](../kernel-counters.md).
+
+**Tests.** `as_many_frames_may_pass_a_rate_limit`, `drops_that_are_over_a_limit_in_frames` and `edges/small_frames_end_a_rule_in_mid_flood`.

@@ -16,8 +16,8 @@ At first every second of a rule that is now a blackhole was sized so, even the f
 
 ## What remains
 
-A diversion is sized by all of its counters, since they may be a scrubber's. So where the row also diverts, the usual traffic stays in a blackhole's counters, or the rule would step down and up again every 35 s. `known_issue_a_blackhole_steps_down` is expected to fail. By the code, the blackhole also stays while a router is silent, and beside an edge that counts drops and cannot blackhole, whose drops are added to the export.
+At first the usual traffic of the flood's own protocol was taken out of the counters too. The same test of the fix found that a blackhole then came and went every 41 s at a full FlowSpec edge, whose filter drops and counts the whole protocol. That part was undone, and a diversion's counters had the same trouble.
 
-It stays too if the drops are not exported, since nothing then says how much of them is usual.
+It is back now, since edges say which of their counters are that coarse. Those, and a diversion's, raise a step only by what is beyond the target's limit, as a blackhole's do. `a_blackhole_steps_down_though_its_counter_holds` and `usual_traffic_that_a_full_edge_drops` hold that. The cost is that a hidden flood under a diversion is blackholed one limit's worth later.
 
-At first the usual traffic of the flood's own protocol was taken out of the counters too. The same test of the fix found that a blackhole then came and went every 41 s at a full FlowSpec edge, whose filter drops and counts the whole protocol. The account does not know which edges are that coarse, so that part was undone. `a_steady_flood_at_a_full_edge_keeps_one_step` holds it, and the case that it had mended is expected to fail again.
+If the drops are not exported, a flood of 190 beside a usual 140 posts the same count as a flood of 330. The rule then takes no step either way, which `a_count_that_may_hold_usual_traffic` holds. The same goes while a router is silent, or beside a second edge that counts drops and cannot blackhole, since the export then does not say whose packets a counter holds.
