@@ -14,10 +14,14 @@ pub(crate) const PREFIX_LIMIT: f64 = 20_000.0;
 pub(crate) const DISTURBED: f64 = 0.75;
 
 /// When an evenly paced flood at `load` times a limit of `worth` samples a second has crossed it and passed the test of
-/// chance: a log-likelihood ratio of 20 against 0.75 times the limit, or against 0.9 times over a worth of 100.
+/// chance: a log-likelihood ratio of 20 against 0.75 times the limit, or more from a worth of 100. A flood that
+/// needs over 3.3 s also needs 7 against the limit itself, in spans that are a fifth apart.
 pub(crate) fn seconds_to_prove(load: f64, worth: f64) -> f64 {
-    let innocent = if worth > 100.0 { 0.9 } else { 0.75 };
-    (20.0 / (worth * (load * (load / innocent).ln() - load + innocent))).max(1.0 / load)
+    let innocent =
+        [(300.0, 0.95), (100.0, 0.9), (90.0, 0.85)].iter().find(|it| worth > it.0).map_or(0.75, |it| it.1);
+    let each_second = |innocent: f64| worth * (load * (load / innocent).ln() - load + innocent);
+    let brief = (20.0 / each_second(innocent)).max(1.0 / load);
+    if brief > 3.3 { brief.max(1.2 * 7.0 / each_second(1.0)) } else { brief }
 }
 
 /// Parses a network or a plain address.

@@ -1,6 +1,6 @@
 """A router that never carried a flood must not hold its rule.
 
-Input: a host limit of 20,000 packets a second (worth 20). A prompt IPFIX router exports a flood at 1.25 times for 20 s, which takes about 7 s
+Input: a host limit of 20,000 packets a second (worth 20). A prompt IPFIX router exports a flood at 1.25 times for 20 s, which takes about 13 s
 to prove. Another router has a flow cache with an active timeout of 60 s, and never carries anything for that host. There is no fault.
 Right: the rule goes 60 to 65 s after the flood (75 are allowed). In the control the flood is at 5 times, and is proved at once.
 With ACTIVE=300 in the environment the other router's timeout is 300 s.

@@ -10,8 +10,8 @@ use crate::run::{Run, Setting};
 
 /// Limits on a part of a host's traffic block that part at 1.25 times, and not at 0.85, far below the host's own.
 pub(super) fn class_limits(setting: &Setting) -> Result<Report> {
-    let mut plan = Plan::silent(setting.seed, 24.0, 8, 4);
-    plan.traffic(net("192.0.2.0/24"), UDP, 800.0, 0.0..24.0);
+    let mut plan = Plan::silent(setting.seed, 28.0, 8, 4);
+    plan.traffic(net("192.0.2.0/24"), UDP, 800.0, 0.0..28.0);
     plan.routers.iter_mut().for_each(|router| router.tcp_flags = true);
     // Each is 80 records a second.
     plan.settings.push(("# syn_pps = \"50k\"", "syn_pps = '80k'\nicmp_pps = '80k'\nudp_bps = '256M'"));
@@ -20,12 +20,12 @@ pub(super) fn class_limits(setting: &Setting) -> Result<Report> {
         [(TCP, Look::Syn, "tcp", 80.0), (ICMP, Look::Plain, "icmp", 80.0), (UDP, Look::Plain, "udp", 21.3)]
     {
         let (victim, innocent, from) = (plan.victim(), plan.victim(), plan.phase(10.0));
-        plan.traffic(victim, protocol, 80.0 * 1.25, from..24.0).looks(look);
-        let block = plan.block(victim, from..24.0);
+        plan.traffic(victim, protocol, 80.0 * 1.25, from..28.0).looks(look);
+        let block = plan.block(victim, from..28.0);
         (block.protocols, block.due) = (vec![name], Some(from + seconds_to_prove(1.25, worth) + 1.0));
-        plan.traffic(innocent, protocol, 80.0 * 0.85, 0.0..24.0).looks(look);
+        plan.traffic(innocent, protocol, 80.0 * 0.85, 0.0..28.0).looks(look);
         for target in [victim, innocent] {
-            plan.traffic(target, TCP, HOST_LIMIT * 0.3, 0.0..24.0);
+            plan.traffic(target, TCP, HOST_LIMIT * 0.3, 0.0..28.0);
         }
     }
     Run::start(setting, plan)?.finish()

@@ -193,7 +193,7 @@ mod tests {
         let (_, plan) = files("customer,prefix,host_pps,host_bps,syn_pps\na,10.0.0.0/8,80k,96M,1k", 0, "");
         let slow =
             slow_limits(&plan.customers.rows()[0], 4000).map(|it| (it.name, it.seconds.map(f64::round)));
-        assert_eq!(slow.collect::<Vec<_>>(), [("host_bps".into(), Some(14.0)), ("syn_pps".into(), None)]);
+        assert_eq!(slow.collect::<Vec<_>>(), [("host_bps".into(), Some(15.0)), ("syn_pps".into(), None)]);
         let notes = slow_limits(&plan.customers.rows()[0], 4000).map(|it| it.to_string().contains("jumbo"));
         assert_eq!(notes.collect::<Vec<_>>(), [true, false]);
     }

@@ -24,7 +24,10 @@ fn cost_of(slack_ms: i64, sampling_rate: u32) -> Option<String> {
         return None;
     }
     let span = 2.0 + (slack_ms + ROUNDING_MS) as f64 / 1000.0;
-    let is_enough = |worth: &f64| chance::seconds_to_prove(4.0 / span, *worth).is_some_and(|it| it <= span);
+    let is_enough = |worth: &f64| {
+        let flood = chance::Samples::of_packets(4.0 * worth, 1.0);
+        flood.evidence_after(0.0, *worth, span, || span - 2.0) >= chance::THRESHOLD
+    };
     let worth = (chance::ENOUGH_WORTH as u32..=100).map(f64::from).find(is_enough);
     let unless = worth.filter(|_| slack_ms <= MOST_MS).map_or(String::new(), |worth| {
         let limit = limit_worth(worth, sampling_rate);

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use floodwall_model::Slack;
-use floodwall_model::chance::{Samples, close_spans_ms, spans_ms};
+use floodwall_model::chance::{Samples, THRESHOLD, close_spans_ms, spans_ms};
 use floodwall_wire::alarm::SLICE_MS as SLICE;
 
 use crate::rig::{Counted, Rig};
@@ -44,7 +44,10 @@ pub(crate) fn blocked_at(evidence: Vec<Evidence>, worth: f64) -> Option<i64> {
     first_proof(evidence, |spans, bold, end| {
         let beats_chance = |end: i64| {
             let samples = |length| Samples::of_packets(bold.inside(end, length), 1.0);
-            bold.lengths.iter().any(|&length| samples(length).beat_chance(worth, seconds(length)))
+            bold.lengths.iter().any(|&length| {
+                samples(length).evidence_after(0.0, worth, seconds(length), || bold.mean_slack(end, length))
+                    >= THRESHOLD
+            })
         };
         spans.is_crossed(end, worth) && (end - i64::from(caution)..=end).any(beats_chance)
     })
@@ -112,6 +115,8 @@ struct Spans {
     /// The packets by their earliest and by their latest times. They are kept apart for each doubling of slack, so that
     /// wide intervals take nothing from narrow ones.
     grades: BTreeMap<u32, [Sums; 2]>,
+    /// The most milliseconds of slack in each of those.
+    slacks: BTreeMap<u32, i64>,
     /// In slices. Slack needs more of them.
     lengths: Vec<i64>,
     has_slack: bool,
@@ -121,7 +126,12 @@ impl Spans {
     fn new(evidence: &[Evidence]) -> Self {
         let has_slack = evidence.iter().any(|sample| sample.slack != Slack::NONE);
         let lengths = if has_slack { Vec::from_iter(close_spans_ms()) } else { spans_ms().collect() };
-        Self { grades: BTreeMap::new(), lengths: lengths.iter().map(|ms| ms / SLICE).collect(), has_slack }
+        Self {
+            grades: BTreeMap::new(),
+            slacks: BTreeMap::new(),
+            lengths: lengths.iter().map(|ms| ms / SLICE).collect(),
+            has_slack,
+        }
     }
 
     /// Returns the first and the last slice in which their packets' intervals end.
@@ -130,6 +140,7 @@ impl Spans {
         for sample in samples {
             let slack = read(sample.slack);
             let grade = ((slack.ms() + SLICE - 1) / SLICE * 2 + 1).ilog2();
+            self.slacks.insert(grade, slack.ms().max(self.slacks.get(&grade).copied().unwrap_or(0)));
             let [opened, closed] = self.grades.entry(grade).or_default();
             opened.add(sample, -i64::from(slack.early_ms));
             let (from, to) = closed.add(sample, slack.late_ms.into());
@@ -139,11 +150,21 @@ impl Spans {
         (first, last)
     }
 
-    fn inside(&self, end: i64, length: i64) -> f64 {
+    fn by_grade(&self, end: i64, length: i64) -> impl Iterator<Item = f64> {
         self.grades
             .values()
-            .map(|[opened, closed]| (closed.before(end) - opened.before(end - length)).max(0.0))
-            .sum()
+            .map(move |[opened, closed]| (closed.before(end) - opened.before(end - length)).max(0.0))
+    }
+
+    fn inside(&self, end: i64, length: i64) -> f64 {
+        self.by_grade(end, length).sum()
+    }
+
+    /// In seconds, of the packets inside a span.
+    fn mean_slack(&self, end: i64, length: i64) -> f64 {
+        let each =
+            self.by_grade(end, length).zip(self.slacks.values()).map(|(packets, ms)| packets * *ms as f64);
+        each.sum::<f64>() / self.inside(end, length) / 1_000.0
     }
 
     fn crossing_lengths(&self) -> impl DoubleEndedIterator<Item = i64> {

@@ -129,7 +129,7 @@ pub(crate) fn check_one_second(dice: &mut Dice) -> Result<(), String> {
 }
 
 fn check_lasting(mix: &Mix, dice: &mut Dice, from: impl FnOnce(&mut Dice) -> i64) -> Result<(), String> {
-    let (worth, eighths) = dice.pick(&[(8, 16), (20, 16), (100, 10), (100, 16), (800, 16), (200, 64)]);
+    let (worth, eighths) = dice.pick(&[(8, 16), (20, 16), (100, 11), (100, 16), (800, 16), (200, 64)]);
     let from = from(dice);
     let (mut run, what) = flood(mix, dice, worth, eighths, from, END);
     run.disturbances.sort_by_key(|disturbance| disturbance.start);

@@ -143,7 +143,7 @@ replay! {
     two_seconds_are_blocked_53000050: check_two_seconds(53_000_050, Ipfix);
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);
-    known_issue_nine_tenths_is_not_blocked_after_an_agents_steady_step: check_nine_tenths(90_015_718) => "blocked at";
+    nine_tenths_is_not_blocked_after_an_agents_steady_step: check_nine_tenths(90_015_718);
     known_issue_three_quarters_in_an_agents_stall_is_not_blocked: check_three_quarters(130_013_367) => "blocked at";
     known_issue_three_quarters_in_an_agents_starvation_is_not_blocked: check_in_any_trouble(130_005_629) => "RandomBlocked";
     known_issue_three_quarters_in_an_agents_two_delays_is_not_blocked: check_in_any_trouble(130_013_425) => "ThreeQuartersCross";

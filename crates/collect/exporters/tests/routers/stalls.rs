@@ -411,7 +411,7 @@ fn a_throttled_agent_that_sends_in_bursts_is_no_flood() {
 fn a_flood_late_in_a_long_drain_in_bursts_is_blocked_once_the_bursts_end() {
     for every in [200, 500] {
         let rig = throttled(125, every, |now| if now < 22_000 { 200 } else { 1_000 });
-        let at = blocked_at(evidence(&rig), 800.0);
+        let at = blocked_at(evidence(&rig), 760.0);
         assert!(at.is_some_and(|at| at < 28_000), "{at:?}, in bursts every {every} ms");
     }
 }

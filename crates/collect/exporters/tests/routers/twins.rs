@@ -176,8 +176,8 @@ fn a_burst_that_a_hidden_step_stretches_sends_what_chance_gives_over_once_a_year
 }
 
 #[test]
-fn a_hidden_step_costs_a_burst_its_block_only_near_the_worth_at_which_nine_tenths_become_innocent() {
-    for (by, worth) in [(99, 100), (99, 110), (99, 185), (99, 800), (25, 145), (25, 150)] {
+fn a_hidden_step_costs_a_burst_its_block_only_under_a_worth_of_185() {
+    for (by, worth) in [(25, 100), (25, 110), (99, 185), (99, 800), (25, 145), (25, 150)] {
         for from in 10_000..10_025 {
             let plan = Plan {
                 timer: 250,

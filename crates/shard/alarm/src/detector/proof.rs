@@ -222,8 +222,14 @@ impl Pool {
     fn strongest(&self, end: Slice) -> Strength {
         let mut best = (0.0, end - SECOND..end);
         for length in self.lengths(end) {
-            let evidence =
-                evidence(self.for_chance().span(end, length), self.usual, self.units, seconds(length));
+            let slack = || self.for_chance().mean_slack(end, length);
+            let evidence = evidence_after(
+                self.for_chance().span(end, length),
+                self.usual,
+                self.units,
+                seconds(length),
+                slack,
+            );
             best = stronger(best, (evidence, end - length..end));
         }
         if best.0 >= chance::THRESHOLD {
@@ -405,10 +411,27 @@ pub(super) fn seconds(slices: Slice) -> f64 {
     f64::from(slices) / f64::from(SECOND)
 }
 
-/// The greater of the two units' evidence against chance, given the target's usual worths.
-pub(super) fn evidence(amount: Amount, usual: [f64; 2], units: [f64; 2], seconds: f64) -> f64 {
+/// How much likelier some traffic is at its own rate than at an innocent one, in the unit where that is more. It proves nothing.
+pub(super) fn excess(amount: Amount, units: [f64; 2], seconds: f64) -> f64 {
+    let [packets, bytes] = [0, 1].map(|unit| amount.0[unit].ratio(units[unit], seconds));
+    packets.max(bytes)
+}
+
+/// The greater of the two units' evidence against chance.
+pub(super) fn evidence(amount: Amount, units: [f64; 2], seconds: f64) -> f64 {
+    evidence_after(amount, [0.0; 2], units, seconds, || 0.0)
+}
+
+/// The same, given the target's usual worths and the samples' slack.
+fn evidence_after(
+    amount: Amount,
+    usual: [f64; 2],
+    units: [f64; 2],
+    seconds: f64,
+    slack: impl Fn() -> f64,
+) -> f64 {
     meter::count(meter::TEST);
     let [packets, bytes] =
-        [0, 1].map(|unit| amount.0[unit].evidence_after(usual[unit], units[unit], seconds));
+        [0, 1].map(|unit| amount.0[unit].evidence_after(usual[unit], units[unit], seconds, &slack));
     packets.max(bytes)
 }

@@ -6,18 +6,26 @@
 //! intervals would be taken off without having been added. They are kept apart, in four bands for each doubling of slack.
 //! A judgement that has spent its allowance has one, which leaves more samples out of short spans.
 
-use std::ops::Range;
+use std::ops::{Add, Range};
 
 use itertools::Itertools;
 
 use super::meter;
 use super::series::{Amount, Series, Share, Slice};
+use crate::SECOND;
 
 /// The samples with up to some slack, and more than the band before.
 struct Band {
     slack: Slice,
     opened: Series,
     closed: Series,
+}
+
+impl Band {
+    #[inline]
+    fn span(&self, end: Slice, length: Slice) -> Amount {
+        self.closed.before(end) - self.opened.before(end - length)
+    }
 }
 
 pub(super) struct Sure {
@@ -55,9 +63,15 @@ impl Sure {
     pub(super) fn span(&self, end: Slice, length: Slice) -> Amount {
         meter::count(1 + self.bands.len());
         let bands = self.bands.iter().take_while(|band| band.slack <= length);
-        bands.fold(self.exact.span(end, length), |sum, band| {
-            sum + (band.closed.before(end) - band.opened.before(end - length))
-        })
+        bands.fold(self.exact.span(end, length), |sum, band| sum + band.span(end, length))
+    }
+
+    /// The seconds of slack of the mean packet that a span surely holds.
+    pub(super) fn mean_slack(&self, end: Slice, length: Slice) -> f64 {
+        let bands = self.bands.iter().take_while(|band| band.slack <= length);
+        let each = bands.map(|band| band.span(end, length).0[0].sum * f64::from(band.slack));
+        each.reduce(f64::add)
+            .map_or(0.0, |sum| sum / self.span(end, length).0[0].sum.max(1.0) / f64::from(SECOND))
     }
 
     /// Whether any interval closes in the slice before `end`.

@@ -3,6 +3,7 @@
 use floodwall_model::Class::{Esp, Gre, Icmp, Tcp, Udp};
 use floodwall_model::{ClassSet, Limit, Protocol};
 use floodwall_sketch::Sample;
+use itertools::{Itertools, iproduct};
 
 use crate::rig::*;
 
@@ -13,11 +14,12 @@ fn at_rate(rate: u32) -> Sample {
 #[test]
 fn steady_hosts_under_their_limits_are_left_alone_at_any_worth_and_a_flood_among_them_is_not() {
     let mixed = [500, 1000, 2000, 4096];
+    let low = [(0.75, &[4000][..]), (0.75, &[16_384]), (0.75, &[128_000]), (0.75, &mixed)];
     for (load, rates) in
-        [(0.75, &[4000][..]), (0.75, &[16_384]), (0.75, &[128_000]), (0.75, &mixed), (0.9, &[1333])]
+        low.into_iter().chain([(0.85, &mixed[..]), (0.85, &[2000]), (0.9, &[1333]), (0.95, &[500])])
     {
         let mut shard = Shard::new(vec![row("10.1.0.0/16", [200, 1 << 20, 1 << 20])]);
-        let steady = hosts("10.1.7.0/26");
+        let steady = hosts(if load > 0.75 { "10.1.7.0/28" } else { "10.1.7.0/26" });
         for rate in rates {
             let each = 200_000.0 / rates.len() as f64;
             shard.sample_at_random(&steady, at_rate(*rate), load * each * steady.len() as f64, 0..70_000);
@@ -52,7 +54,8 @@ fn subnets_rows_and_limits_in_bits_are_tested_against_chance_too() {
 
 #[test]
 fn evenly_paced_floods_are_blocked_within_a_second_of_beating_chance() {
-    for (worth, load) in [(2, 4.0), (5, 2.0), (10, 1.5), (20, 2.0), (50, 1.1), (100, 1.05), (1000, 1.02)] {
+    let weak = [(20, 1.25), (50, 1.1), (100, 1.25), (100, 1.05), (1000, 1.02)];
+    for (worth, load) in [(2, 4.0), (5, 2.0), (10, 1.5), (20, 2.0)].into_iter().chain(weak) {
         let mut shard = Shard::new(vec![row("10.1.0.0/16", [worth, 1 << 20, 1 << 20])]);
         let owed_ms =
             (floodwall_model::chance::seconds_to_prove(load, worth as f64).unwrap() * 1000.0) as i64;
@@ -62,6 +65,52 @@ fn evenly_paced_floods_are_blocked_within_a_second_of_beating_chance() {
             took.is_some_and(|ms| (ms - owed_ms).abs() < 1000),
             "{load} at {worth}: {took:?} for {owed_ms}"
         );
+    }
+}
+
+/// How long each of some floods on an idle host takes to be proved, and to cross its limit. Both are in order.
+fn delays(worth: u64, load: f64, floods: u64) -> [Vec<i64>; 2] {
+    let each = (0..floods).map(|seed| {
+        let mut shard =
+            Shard::with_collectors(vec![row("10.1.0.0/16", [worth, 1 << 20, 1 << 20])], 1).seeded(seed);
+        let (onset, lasts) = (seed as i64 % 100, if load < 2.0 { 120_000 } else { 4000 });
+        shard.sample_at_random(&victim(), at_rate(RATE), load * 1000.0 * worth as f64, onset..onset + lasts);
+        let crossed = shard.samples[worth as usize].0.ms_since(START) - onset;
+        let proof = (1..=lasts / 1000).find_map(|second| shard.play_until(second * 1000).pop());
+        (proof.map_or(i64::MAX, |it| delay(&it, onset)), crossed)
+    });
+    <[Vec<i64>; 2]>::from(each.unzip::<_, _, Vec<_>, Vec<_>>()).map(|all| all.into_iter().sorted().collect())
+}
+
+#[test]
+fn from_a_worth_of_100_the_slowest_floods_at_twice_the_limit_are_proved_as_they_cross_it() {
+    for worth in [100, 150, 400] {
+        let [proved, crossed] = delays(worth, 2.0, 1000).map(|all| all[989]);
+        assert!(proved <= crossed + TICK_MS + 20, "{proved} ms for {crossed} at {worth}");
+    }
+}
+
+#[test]
+#[ignore = "prints a table, and takes minutes"]
+fn table_of_delays() {
+    println!("| load | worth | median | 99th percentile | mean of the 98.5th to the 99.5th |");
+    let twice = [20, 50, 90, 95, 98, 100, 110, 150, 400].map(|worth| (2.0, worth, 10_000));
+    let weak = iproduct!([1.5, 1.25, 1.1], [5, 20, 100, 150, 400, 1000], [200]);
+    for (load, worth, floods) in twice.into_iter().chain(weak) {
+        let [all, _] = delays(worth, load, floods as u64);
+        let around = &all[floods * 985 / 1000..floods * 995 / 1000];
+        let mean = around.iter().map(|ms| *ms as f64).sum::<f64>() / around.len() as f64;
+        println!("| {load} | {worth} | {} | {} | {mean:.0} |", all[floods / 2], all[floods * 99 / 100 - 1]);
+    }
+}
+
+#[test]
+fn a_lasting_flood_of_a_quarter_over_its_limit_is_proved_at_a_worth_of_five() {
+    for onset in (0..1000).step_by(93) {
+        let mut shard = Shard::new(vec![row("10.1.0.0/16", [5, 1 << 20, 1 << 20])]);
+        let times = (onset..onset + 55_000).step_by(160).map(|ms| START.plus_ms(ms));
+        shard.samples.extend(times.map(|at| (at, sample(victim()[0], Udp, at))));
+        assert_eq!(targets(&shard.play()), ["10.1.2.3/32"], "from {onset}");
     }
 }
 
@@ -101,7 +150,7 @@ fn a_busy_servers_own_protocol_is_never_taken_for_the_flood() {
 
 #[test]
 fn many_floods_in_one_subnet_get_no_wider_rule() {
-    for (seed, pps) in (0..12).zip([130_000.0, 200_000.0, 1e6].into_iter().cycle()) {
+    for (seed, pps) in (0..12).zip([150_000.0, 200_000.0, 1e6].into_iter().cycle()) {
         let mut shard = Shard::new(vec![row("10.1.0.0/16", [100, 500, 2000])]).seeded(seed);
         let all = hosts("10.1.2.0/25");
         shard.sample_at_random(&all, at_rate(RATE), pps * all.len() as f64, 1234..5000);

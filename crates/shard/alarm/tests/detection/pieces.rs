@@ -98,7 +98,7 @@ fn a_flood_that_is_slow_to_prove_is_no_later_for_its_rows_move() {
 fn a_move_at_any_time_delays_no_flood_that_is_barely_over_its_limit() {
     use crate::network::{Cache, Network, PROMPT, Router, addresses, late};
     for router in [late(3000), Router { cache: Cache::Scanned(300), ..PROMPT }] {
-        for (hosts, kpps) in [(1, 20.5), (50, 102.0)] {
+        for (hosts, kpps) in [(1, 24.0), (50, 108.0)] {
             let mut network =
                 Network { shards: 2, ..Network::new(row("10.0.0.0/16", [20, 20 * 5, 1 << 20])) };
             network.send(router, &addresses("10.0.1.1", hosts, 1), Class::Udp, kpps, 2000..32_000);

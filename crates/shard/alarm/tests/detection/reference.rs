@@ -400,15 +400,15 @@ fn what_a_first_rule_leaves_just_over_the_limit_is_stopped_in_time() {
 /// The first rule takes the flood's UDP, and leaves what it adds to the host's own TCP.
 #[test]
 fn what_a_flood_adds_to_the_usual_class_is_stopped_in_time_unless_chance_could_give_so_little() {
-    let loads = [1.02, 1.05, 1.1, 1.2, 1.5];
+    let loads = [1.02, 1.05, 1.1, 1.2, 1.3, 1.5];
     for case @ (worth, own, load, lag_ms) in
         iproduct!([100, 145, 200, 1000], [0.5, 0.75, 0.89], loads, [0, 390])
     {
         let mut network = Network::new(row("10.0.0.0/16", [worth, 1 << 20, 1 << 20]));
         let (host, worth) = (addresses("10.0.17.1", 1, 1), worth as f64);
-        let needed_ms = (1000.0 * seconds_to_prove(load, worth).unwrap()) as i64;
-        let proved_ms = spans_ms().find(|ms| *ms > needed_ms).unwrap();
-        let due = ONSET + if load >= 1.2 { DEADLINE_MS } else { DEADLINE_MS.max(lag_ms + proved_ms + 1000) };
+        let Some(needed_ms) = seconds_to_prove(load, worth).map(|it| (1000.0 * it) as i64) else { continue };
+        let proved_ms = spans_ms().find(|ms| *ms >= needed_ms).unwrap();
+        let due = ONSET + if load >= 1.3 { DEADLINE_MS } else { DEADLINE_MS.max(lag_ms + proved_ms + 1000) };
         network.send(PROMPT, &host, Tcp, own * worth, 0..due);
         network.send(late(lag_ms), &host, Tcp, (load - own) * worth, ONSET..due);
         network.send(PROMPT, &host, Udp, 2.0 * worth, ONSET..due);

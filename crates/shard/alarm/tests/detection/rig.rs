@@ -15,7 +15,7 @@ use rand::prelude::*;
 
 pub(crate) const START: Time = Time(1_800_000_000_000);
 pub(crate) const RATE: u32 = 1000;
-const TICK_MS: i64 = 20;
+pub(crate) const TICK_MS: i64 = 20;
 pub(crate) const PERIOD_MS: i64 = 1500;
 /// Collectors take up the rule set this often.
 const RULES_MS: i64 = 200;

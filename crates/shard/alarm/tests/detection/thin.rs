@@ -93,7 +93,7 @@ fn a_weak_flood_in_thin_flows_is_blocked_by_its_first_cut() {
 fn a_weak_flood_in_thin_flows_that_are_cut_in_turn_is_blocked_as_its_records_prove_it() {
     for cache in Cache::all(&[2000, 10_000, 60_000], &[2, 3, 8], None) {
         let mut shard = behind_one_router(400);
-        cache.send(&mut shard, 480, 0..2 * cache.every);
+        cache.send(&mut shard, 500, 0..2 * cache.every);
         assert_eq!(shard.play_until(cache.every * 11 / 10 + 1500).len(), 1, "{cache:?}");
     }
 }

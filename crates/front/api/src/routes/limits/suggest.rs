@@ -31,8 +31,8 @@ use crate::{Api, Error, schema};
 const USUAL_HEADROOM: f64 = 3.0;
 /// One download on a gigabit line stays well under this.
 const USUAL_FLOOR: Limit = Limit { pps: 200_000, bps: 2_000_000_000 };
-/// From this worth on, a flood at twice the limit is detected within a second.
-const GOOD_WORTH: f64 = 100.0;
+/// From this worth on, a flood at twice the limit is detected within a second, and steady traffic at 0.9 times is left alone.
+const GOOD_WORTH: f64 = 150.0;
 /// A flood that goes on has been recorded up to this long ago.
 const LATEST_SECONDS: i64 = 10;
 /// A slice is learned from if its rules hid no more than this part of what its busiest host was seen to get.

@@ -16,7 +16,7 @@ use itertools::Itertools;
 use super::history::{History, Known};
 use super::pulses::Pulses;
 use super::rise::{LEAST_RISE, Suspect, suspects};
-use crate::detector::proof::seconds;
+use crate::detector::proof::{excess, seconds};
 use crate::detector::series::{Amount, Slice, units};
 
 /// The odds on which a class that has risen is taken, whatever the others leave.
@@ -107,11 +107,7 @@ fn take_by_odds(
         let weighed = left.into_iter().filter(|it| must || it.amount.load(units) >= LEAST_RISE * seconds);
         let weighed = weighed.take(WEIGHED).collect_vec();
         let vectors = inside.iter().filter(|it| it.amount.load(units) >= LEAST_RISE * seconds).count();
-        let excess = |amount: Amount| {
-            let [packets, bytes] = [0, 1].map(|unit| amount.0[unit].ratio(0.0, units[unit], seconds));
-            packets.max(bytes)
-        };
-        let (on_any, on_each) = odds(&weighed, vectors, must, |flood| excess(amount - flood));
+        let (on_any, on_each) = odds(&weighed, vectors, must, |flood| excess(amount - flood, units, seconds));
 
         let is_rising = |it: &Suspect| it.has_doubled && it.classes.without(may_rise).is_empty();
         let may_be_over = amount.plus_deviations(2.0).load(units) > seconds;

@@ -256,5 +256,5 @@ fn is_on_course(sum: Amount, [lasted, seen]: [f64; 2], units: [f64; 2], is_early
     // What is at its limit already needs only a cache's first records to be twice that.
     let load = by_then.load(units) / time;
     let more = if is_early { (2.0 / load).max(1.0) } else { 1.0 };
-    load * more > 1.0 && evidence(by_then * more, [0.0; 2], units, time) >= chance::THRESHOLD
+    load * more > 1.0 && evidence(by_then * more, units, time) >= chance::THRESHOLD
 }
