@@ -1,6 +1,7 @@
 //! The vocabulary that every role shares. Nothing here does I/O.
 
 mod bounds;
+mod busiest;
 mod by_class;
 pub mod chance;
 mod class;
@@ -34,6 +35,7 @@ mod slack;
 mod time;
 
 pub use bounds::Bounds;
+pub use busiest::Busiest;
 pub use by_class::ByClass;
 pub use class::{Class, ClassSet, Protocol};
 pub use count::{Count, Volume};

@@ -90,7 +90,7 @@ pub enum Reply {
     /// Oldest first. A minute that is not saved has no point.
     Series(Vec<Point>),
     /// The minutes that they are of, oldest first, and the peaks.
-    Peaks(Vec<Epoch>, Peaks),
+    Peaks(Vec<Epoch>, Box<Peaks>),
     /// It no longer exists, or never did.
     NotFound,
     /// The window is past its time. Replicas do not forget it at the same moment, so another may still have it.
@@ -284,6 +284,10 @@ pub struct Peak {
 }
 
 impl Peak {
+    pub fn levels(&self) -> [Volume; 3] {
+        [self.host, self.subnet, self.prefix]
+    }
+
     /// Takes in another peak of the same row, unit by unit.
     pub fn raise(&mut self, other: &Self) {
         self.host = self.host.zip(other.host, u64::max);
@@ -298,6 +302,33 @@ pub struct Peaks {
     pub rows: Vec<Peak>,
     pub pieces: Vec<Piece>,
     pub by_subject: SubjectPeaks,
+    pub held: HeldPeaks,
+}
+
+/// By row, the most that its busiest host, its busiest subnet and all of it have held for over ten seconds of one minute.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldPeaks(pub BTreeMap<IpNet, [Volume; 3]>);
+
+impl HeldPeaks {
+    /// Each row's highest peaks under any of its names. What was saved with only those may have held them.
+    pub fn at_most(peaks: &[Peak]) -> Self {
+        let mut held = Self::default();
+        peaks.iter().for_each(|peak| held.raise(peak.row, peak.levels()));
+        held
+    }
+
+    pub fn raise(&mut self, row: IpNet, levels: [Volume; 3]) {
+        let own = self.0.entry(row).or_default();
+        *own = std::array::from_fn(|level| own[level].larger(levels[level]));
+    }
+
+    /// Takes in another shard's. It has other hosts and subnets of a row that is cut.
+    pub fn add_shard(&mut self, other: Self) {
+        for (row, [host, subnet, prefix]) in other.0 {
+            let before = self.0.get(&row).map_or(Volume::ZERO, |levels| levels[2]);
+            self.raise(row, [host, subnet, before + prefix]);
+        }
+    }
 }
 
 /// By row, the most that one second has brought to any host in each set of classes that can have a limit.

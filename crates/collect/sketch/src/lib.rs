@@ -21,7 +21,7 @@ mod summary;
 mod units;
 mod varint;
 
-pub use peaks::{Peak, Peaks};
+pub use peaks::{HELD_SECONDS, Peak, Peaks};
 pub use sample::{Sample, Treatment};
 pub use sketch::{Entry, Sketch, Writer};
 pub use sketcher::Sketcher;

@@ -3,10 +3,13 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use floodwall_model::{BySubject, Count, Plan, Row, RowId, subnet_key};
+use floodwall_model::{Busiest, BySubject, Count, Plan, Row, RowId, Volume, subnet_key};
 use foldhash::fast::RandomState;
 
 use crate::{Entry, Sketch};
+
+/// A level is *held* in a minute if so many of its seconds reach it. Pulses of ten seconds in all are not.
+pub const HELD_SECONDS: usize = 11;
 
 /// The most that any one host, any one subnet and the whole of a row received in a second, unit by unit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -30,6 +33,9 @@ pub struct Peaks {
 #[derive(Clone, Default)]
 struct RowPeak {
     peak: Peak,
+    busiest: Busiest<HELD_SECONDS>,
+    /// The busiest host and subnet of that window.
+    narrower: [Volume; 2],
     window: u32,
     subnet: u64,
     in_window: Count,
@@ -52,6 +58,15 @@ impl Peaks {
                 self.rows.entry(row).or_default().add(self.windows, &entry);
             }
         });
+        for tally in self.rows.values_mut().filter(|tally| tally.window == self.windows) {
+            let [host, subnet] = std::mem::take(&mut tally.narrower);
+            tally.busiest.add([host, subnet, tally.in_window.volume()]);
+        }
+    }
+
+    /// Each row's busiest seconds, in no order.
+    pub fn busiest(&self) -> impl Iterator<Item = (&Row, &Busiest<HELD_SECONDS>)> {
+        self.rows.iter().map(|(row, tally)| (self.plan.customers.row(*row), &tally.busiest))
     }
 
     /// What the window that was taken in last has brought to each of its rows, in no order.
@@ -80,6 +95,8 @@ impl RowPeak {
         self.in_subnet += floor.filter(|_| entry.is_spray()).unwrap_or(sum);
         self.floor += floor.unwrap_or_default();
         let host = if floor.is_some() { self.floor } else { self.floor + sum };
+        self.narrower =
+            [self.narrower[0].larger(host.volume()), self.narrower[1].larger(self.in_subnet.volume())];
         let peak = &mut self.peak;
         peak.host = peak.host.zip(host, u64::max);
         peak.subnet = peak.subnet.zip(self.in_subnet, u64::max);

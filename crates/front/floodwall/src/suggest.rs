@@ -52,7 +52,7 @@ pub(crate) struct Args {
     /// Also give a total to each customer that has several rows and none
     #[arg(long)]
     totals: bool,
-    /// Learn the recurring alerts of the rows in this network as their own traffic; it can be repeated
+    /// Learn the recurring alerts and pulses of the rows in this network as their own traffic; it can be repeated
     #[arg(long, value_name = "NETWORK")]
     own: Vec<String>,
     /// Print a whole customer file with the proposed limits

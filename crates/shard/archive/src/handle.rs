@@ -274,7 +274,7 @@ impl Archive {
             if is_long {
                 peaks.pieces.iter_mut().for_each(|piece| piece.seconds.clear());
             }
-            Ok(Reply::Peaks(starts.into(), peaks))
+            Ok(Reply::Peaks(starts.into(), peaks.into()))
         });
     }
 

@@ -9,7 +9,7 @@ use floodwall_model::{Count, Epoch, Missing, Plan, RowsPrint, ShardId, Time};
 use floodwall_sketch::{Findings, Summary};
 use floodwall_wire::delta::Incarnation;
 use floodwall_wire::minutes::{Candidate, Merit};
-use floodwall_wire::query::{Backing, Part, Peak, Peaks, Piece, Standing, Status, SubjectPeaks};
+use floodwall_wire::query::{Backing, HeldPeaks, Part, Peak, Peaks, Piece, Standing, Status, SubjectPeaks};
 use floodwall_wire::routing::Routing;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -65,9 +65,12 @@ pub(crate) struct Minute {
     /// Stored after those. An older one ends before it.
     #[serde(skip)]
     pub(crate) by_subject: SubjectPeaks,
-    /// See [`Draft::merged`]. It is stored last, and an older one ends before it.
+    /// See [`Draft::merged`]. It is stored next, and an older one ends before it.
     #[serde(skip)]
     pub(crate) merged: Deltas,
+    /// Stored last. An older one ends before it, and is taken to have held its peaks.
+    #[serde(skip)]
+    pub(crate) held: HeldPeaks,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,10 +107,10 @@ impl Draft {
 impl Minute {
     pub(crate) fn render(draft: &Draft, sums: &Sums) -> Self {
         let sum = draft.sum(sums);
-        let Peaks { rows: peaks, pieces, by_subject } = sum.peaks(draft.start);
+        let Peaks { rows: peaks, pieces, by_subject, held } = sum.peaks(draft.start);
         let notes =
             Some(Notes { made_at: draft.made_at, pieces, basis: Basis::of(draft.start, &draft.plans) });
-        Self { peaks, notes, by_subject, ..Self::outline(draft).with_summary(&sum.summary()) }
+        Self { peaks, notes, by_subject, held, ..Self::outline(draft).with_summary(&sum.summary()) }
     }
 
     pub(crate) fn with_summary(self, summary: &Summary) -> Self {
@@ -141,6 +144,7 @@ impl Minute {
             routing,
             notes: None,
             by_subject: SubjectPeaks::default(),
+            held: HeldPeaks::default(),
             merged: draft.merged.clone(),
         }
     }
@@ -148,7 +152,10 @@ impl Minute {
     pub(crate) fn into_candidate(self) -> Candidate {
         Candidate {
             merit: self.merit,
-            value: seal_extended(&self, &(&self.routing, &self.notes, &self.by_subject, &self.merged)),
+            value: seal_extended(
+                &self,
+                &(&self.routing, &self.notes, &self.by_subject, &self.merged, &self.held),
+            ),
             routing: self.routing,
         }
     }
@@ -164,10 +171,15 @@ impl Minute {
             let (minute, addition) = unseal_extended(value).or_else(without_subjects)?;
             Ok::<_, Error>((minute, (addition, Deltas::new())))
         };
-        let (minute, (((routing, notes), by_subject), merged)): (Self, _) =
-            unseal_extended(value).or_else(without_deltas)?;
+        let without_held = |_| {
+            let (minute, addition): (Self, _) = unseal_extended(value).or_else(without_deltas)?;
+            let held = HeldPeaks::at_most(&minute.peaks);
+            Ok::<_, Error>((minute, (addition, held)))
+        };
+        let (minute, ((((routing, notes), by_subject), merged), held)): (Self, _) =
+            unseal_extended(value).or_else(without_held)?;
         if minute.start == start {
-            Ok(Self { routing, notes, by_subject, merged, ..minute })
+            Ok(Self { routing, notes, by_subject, merged, held, ..minute })
         } else {
             Err(Error::Damaged)
         }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use floodwall_model::{Epoch, Plan};
-use floodwall_wire::query::{Peak, Peaks, Piece, SubjectPeaks};
+use floodwall_wire::query::{HeldPeaks, Peak, Peaks, Piece, SubjectPeaks};
 use ipnet::IpNet;
 
 use crate::minute::Minute;
@@ -17,6 +17,7 @@ pub(crate) struct Highest {
     rows: BTreeMap<(IpNet, String), Peak>,
     pieces: Vec<Piece>,
     by_subject: SubjectPeaks,
+    held: HeldPeaks,
 }
 
 impl Highest {
@@ -27,7 +28,8 @@ impl Highest {
             .or_insert(peak);
     }
 
-    pub(crate) fn extend(&mut self, Peaks { rows, pieces, by_subject }: Peaks) {
+    pub(crate) fn extend(&mut self, Peaks { rows, pieces, by_subject, held }: Peaks) {
+        held.0.into_iter().for_each(|(row, levels)| self.held.raise(row, levels));
         self.by_subject.raise(&by_subject);
         rows.into_iter().for_each(|peak| self.raise(peak));
         self.pieces.extend(pieces);
@@ -39,11 +41,16 @@ impl Highest {
             let cut = minute.peaks.iter().filter(|peak| plan.is_cut(peak.row));
             cut.map(|peak| Piece::of(peak, start, 0)).collect()
         });
-        self.extend(Peaks { rows: minute.peaks, pieces, by_subject: minute.by_subject });
+        self.extend(Peaks { rows: minute.peaks, pieces, by_subject: minute.by_subject, held: minute.held });
     }
 
     /// In order of row.
     pub(crate) fn into_peaks(self) -> Peaks {
-        Peaks { rows: self.rows.into_values().collect(), pieces: self.pieces, by_subject: self.by_subject }
+        Peaks {
+            rows: self.rows.into_values().collect(),
+            pieces: self.pieces,
+            by_subject: self.by_subject,
+            held: self.held,
+        }
     }
 }

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use floodwall_model::{Count, Epoch, Plan, ShardId};
 use floodwall_node::guarded;
 use floodwall_wire::minutes::{Candidate, Inventory, Merit, Retention, Vote};
-use floodwall_wire::query::{Peaks, Status, SubjectPeaks};
+use floodwall_wire::query::{HeldPeaks, Peak, Peaks, Status, SubjectPeaks};
 use floodwall_wire::routing::Routing;
 use rangemap::RangeSet;
 use redb::{
@@ -83,12 +83,17 @@ impl Hour {
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let without_subjects = |_| {
-            let (count, (minutes, rows, pieces)) = unseal_extended(bytes)?;
-            let peaks = Peaks { rows, pieces, by_subject: SubjectPeaks::unknown() };
+            let (count, addition) = unseal_extended(bytes)?;
+            Ok::<_, Error>((count, (addition, SubjectPeaks::unknown())))
+        };
+        let without_held = |_| {
+            let (count, ((minutes, rows, pieces), by_subject)): (_, ((_, Vec<Peak>, _), _)) =
+                unseal_extended(bytes).or_else(without_subjects)?;
+            let peaks = Peaks { held: HeldPeaks::at_most(&rows), rows, pieces, by_subject };
             Ok::<_, Error>((count, Self { minutes, peaks }))
         };
         unseal_extended(bytes)
-            .or_else(without_subjects)
+            .or_else(without_held)
             .ok()
             .and_then(|(rows, hour): (u8, _)| (rows == 0).then_some(hour))
     }

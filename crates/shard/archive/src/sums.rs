@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use floodwall_model::{Count, Epoch, Plan, Volume};
-use floodwall_sketch::{Peaks, Snapshot, Summary};
-use floodwall_wire::query::{self, Peak, Piece};
+use floodwall_model::{Busiest, Count, Epoch, Plan, Volume};
+use floodwall_sketch::{HELD_SECONDS, Peaks, Snapshot, Summary};
+use floodwall_wire::query::{self, HeldPeaks, Peak, Piece};
 use ipnet::IpNet;
 
 use crate::peaks::Highest;
@@ -87,8 +87,11 @@ impl Sum {
     }
 
     pub(crate) fn peaks(&self, start: Epoch) -> query::Peaks {
-        let mut highest = Highest::default();
+        let (mut highest, mut busiest) = (Highest::default(), BTreeMap::<_, Busiest<HELD_SECONDS>>::new());
         for (plan, peaks) in self.peaks.values() {
+            peaks
+                .busiest()
+                .for_each(|(row, seconds)| busiest.entry(row.prefix).or_default().add_all(seconds));
             let mut rows = Vec::from_iter(peaks.iter().map(|(row, peak)| {
                 let [host, subnet, prefix] = [peak.host, peak.subnet, peak.prefix].map(Count::volume);
                 Peak { customer: row.customer.clone(), row: row.prefix, host, subnet, prefix }
@@ -101,9 +104,10 @@ impl Sum {
             let pieces = rows.iter().filter_map(piece).collect();
             let by_row = peaks.iter().map(|(row, peak)| (row.prefix, peak.host_by_subject)).collect();
             let by_subject = query::SubjectPeaks { rows: by_row, is_lacking: false };
-            highest.extend(query::Peaks { rows, pieces, by_subject });
+            highest.extend(query::Peaks { rows, pieces, by_subject, held: HeldPeaks::default() });
         }
-        highest.into_peaks()
+        let held = busiest.into_iter().map(|(row, seconds)| (row, seconds.reached(HELD_SECONDS)));
+        query::Peaks { held: HeldPeaks(held.collect()), ..highest.into_peaks() }
     }
 }
 
@@ -210,6 +214,20 @@ mod tests {
         assert_eq!(packets(&sums, &seconds), (600, 10));
         seconds[59] = second(59, 1, 15);
         assert_eq!(packets(&sums, &seconds), (605, 15));
+    }
+
+    #[test]
+    fn pulses_of_ten_seconds_are_not_held_however_often_the_plan_changes() {
+        for (pulsed, expected) in [(0, 10), (10, 10), (11, 30)] {
+            let seconds = Vec::from_iter((0..60).map(|epoch| {
+                let mut it = second(epoch, 0, if epoch % 5 == 0 && epoch / 5 < pulsed { 30 } else { 10 });
+                let plan = Plan { version: epoch as u64 / 2, ..Plan::clone(it.counts.plan().unwrap()) };
+                it.counts = it.counts.under(Arc::new(plan));
+                it
+            }));
+            let held = Sums::default().of(0, seconds.iter()).peaks(0).held.0;
+            assert_eq!(Vec::from_iter(held.values().map(|it| it.map(|it| it.packets))), [[expected; 3]]);
+        }
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::ops::Range;
 use floodwall_model::Epoch;
 use floodwall_query::SavedMinute;
 pub use floodwall_wire::query::Peak;
-use floodwall_wire::query::{MAX_MINUTES, Subject, SubjectPeaks};
+use floodwall_wire::query::{MAX_MINUTES, Peaks, Subject};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Traffic;
@@ -36,8 +36,8 @@ impl Traffic {
         Ok(self.reader.peaks(epochs).await?)
     }
 
-    /// The same, and each row's busiest host in the classes that can have limits.
-    pub async fn peaks_by_subject(&self, epochs: Range<Epoch>) -> Result<(Vec<Peak>, SubjectPeaks), Error> {
-        Ok(self.reader.peaks_by_subject(epochs).await?)
+    /// The same, and each row's busiest host in the classes that can have limits, and what it has held.
+    pub async fn all_peaks(&self, epochs: Range<Epoch>) -> Result<Peaks, Error> {
+        Ok(self.reader.all_peaks(epochs).await?)
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use floodwall_model::{Epoch, Volume};
-use floodwall_wire::query::{Peak, Peaks, Piece, Reply, Request, Subject, SubjectPeaks};
+use floodwall_wire::query::{Peak, Peaks, Piece, Reply, Request, Subject};
 use ipnet::IpNet;
 
 use crate::{Aggregators, Error, Reader};
@@ -19,12 +19,12 @@ type Name = (IpNet, String);
 impl<A: Aggregators> Reader<A> {
     /// Each row's busiest seconds under each of its names, in the saved minutes that start in `epochs`.
     pub async fn peaks(&self, epochs: Range<Epoch>) -> Result<Vec<Peak>, Error> {
-        Ok(self.peaks_by_subject(epochs).await?.0)
+        Ok(self.all_peaks(epochs).await?.rows)
     }
 
-    /// The same, and each row's busiest host in the classes that can have limits.
-    pub async fn peaks_by_subject(&self, epochs: Range<Epoch>) -> Result<(Vec<Peak>, SubjectPeaks), Error> {
-        let Peaks { rows: parts, pieces, by_subject } = self.peaks_of_shards(&epochs).await?;
+    /// The same, with each row's busiest host in the classes that can have limits, and what it has held. No pieces are left.
+    pub async fn all_peaks(&self, epochs: Range<Epoch>) -> Result<Peaks, Error> {
+        let Peaks { rows: parts, pieces, by_subject, held } = self.peaks_of_shards(&epochs).await?;
         let mut rows = BTreeMap::<Name, Peak>::new();
         for peak in parts {
             rows.entry((peak.row, peak.customer.clone()))
@@ -43,7 +43,7 @@ impl<A: Aggregators> Reader<A> {
                 rows.entry(name).and_modify(|peak| peak.prefix = peak.prefix.zip(sum, u64::max));
             }
         }
-        Ok((rows.into_values().collect(), by_subject))
+        Ok(Peaks { rows: rows.into_values().collect(), pieces: Vec::new(), by_subject, held })
     }
 
     /// A shard's part of a minute that is not saved as a whole would pass for all of it, so it is left out.
@@ -75,6 +75,7 @@ impl<A: Aggregators> Reader<A> {
         for (minutes, shard) in shards.into_iter().filter_map(|(_, answer)| answer) {
             held.extend(minutes);
             all.by_subject.raise(&shard.by_subject);
+            all.held.add_shard(shard.held);
             all.rows.extend(shard.rows);
             all.pieces.extend(shard.pieces);
         }

@@ -152,7 +152,7 @@ impl Aggregators for Script {
                 };
                 let (most, piece) = [(100, 60), (50, 45)][shard];
                 let pieces = vec![Piece::of(&peak(piece), START, 2), Piece::of(&peak(50), START, 3)];
-                Reply::Peaks(vec![START], Peaks { rows: vec![peak(most)], pieces, ..Peaks::default() })
+                Reply::Peaks(vec![START], Peaks { rows: vec![peak(most)], pieces, ..Peaks::default() }.into())
             }
             (Request::Peaks { from, to }, Uneven | Old) => {
                 let (customer, row, most) = ("acme".into(), "10.0.0.0/16".parse().unwrap(), packets(50));
@@ -162,10 +162,13 @@ impl Aggregators for Script {
                     piece.seconds =
                         (0..60).map(|second| if second == shard { most } else { packets(10) }).collect();
                 }
-                Reply::Peaks(vec![START], Peaks { rows: vec![peak], pieces: vec![piece], ..Peaks::default() })
+                Reply::Peaks(
+                    vec![START],
+                    Peaks { rows: vec![peak], pieces: vec![piece], ..Peaks::default() }.into(),
+                )
             }
             (Request::Series { .. }, _) => Reply::Series(Vec::new()),
-            (Request::Peaks { .. }, _) => Reply::Peaks(Vec::new(), Peaks::default()),
+            (Request::Peaks { .. }, _) => Reply::Peaks(Vec::new(), Box::default()),
             _ => Reply::NotFound,
         }
     }

@@ -3,14 +3,15 @@
 //! A row's sustained traffic is the highest level that it reached in three slices of the period. One brief flood
 //! touches two slices at most, so it teaches nothing, while a nightly backup or an evening peak does. Repeated floods
 //! would reach three, so some slices are left out first. A slice in which the row had a rule always is, since a limit
-//! learned from it would end that block. A slice with an alert is too. Alerts that recur may be attacks or a daily peak,
+//! learned from it would end that block. A slice with an alert is too. Pulses under every limit have neither, so a level must
+//! also have been held, for over ten seconds of a minute. Alerts that recur may be attacks or a daily peak,
 //! and only the operator can say which. A row that has never been seen under its limit has no other traffic to learn from.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use floodwall_config::rate::UNLIMITED;
-use floodwall_model::{Epoch, Level, Limit, Limits, Unit, Volume};
+use floodwall_model::{Busiest, Epoch, Level, Limit, Limits, Unit, Volume};
 
 use super::{DAY, Peaks};
 
@@ -50,25 +51,7 @@ pub(super) fn sort_alerts(
     })
 }
 
-/// The highest few values, highest first, of each level's packets and bytes.
-#[derive(Clone, Copy, Debug, Default)]
-struct Highest([[[u64; SLICES_TO_SUSTAIN]; 2]; 3]);
-
-impl Highest {
-    fn add(&mut self, peaks: Peaks) {
-        for (level, peak) in self.0.iter_mut().zip(peaks) {
-            for (held, mut value) in level.iter_mut().zip([peak.packets, peak.bytes]) {
-                held.iter_mut().for_each(|held| (*held, value) = (value.max(*held), value.min(*held)));
-            }
-        }
-    }
-
-    /// The level that was reached in three of so many slices, or in all of them if they are fewer.
-    fn reached(&self, slices: usize) -> Peaks {
-        let rank = slices.clamp(1, SLICES_TO_SUSTAIN) - 1;
-        self.0.map(|[packets, bytes]| Volume { packets: packets[rank], bytes: bytes[rank] })
-    }
-}
+type Highest = Busiest<SLICES_TO_SUSTAIN>;
 
 /// What happened to a row in a slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,6 +72,8 @@ pub(super) struct History {
     all: Highest,
     unblocked: Highest,
     unflooded: Highest,
+    /// What it held in those.
+    held: Highest,
     blocked_slices: usize,
     unwatched_slices: usize,
     /// Those with any alert but a habit.
@@ -101,7 +86,7 @@ pub(super) struct History {
 }
 
 impl History {
-    pub(super) fn add(&mut self, start: Epoch, peaks: Peaks, flood: Option<Flood>) {
+    pub(super) fn add(&mut self, start: Epoch, [peaks, held]: [Peaks; 2], flood: Option<Flood>) {
         if peaks[2].bytes > self.peaks()[2].bytes {
             self.peak_at = start;
         }
@@ -112,7 +97,10 @@ impl History {
             Some(Flood::Rule) => return self.blocked_slices += 1,
             Some(Flood::Unwatched) => return self.unwatched_slices += 1,
             Some(Flood::Alert | Flood::Lasting) => self.alerted_slices += 1,
-            Some(Flood::Habit) | None => self.unflooded.add(peaks),
+            Some(Flood::Habit) | None => {
+                self.unflooded.add(peaks);
+                self.held.add(held);
+            }
         }
         self.unblocked.add(peaks);
     }
@@ -129,8 +117,16 @@ impl History {
         if 2 * self.alerted_slices > slices {
             (2 * self.alerted_slices > slices + self.unwatched_slices).then(|| self.unblocked.reached(slices))
         } else {
-            Some(self.unflooded.reached(slices - self.alerted_slices))
+            let slices = slices - self.alerted_slices;
+            // The traffic may have begun late in the first slice, and ended early in the last.
+            let [peaks, held] = [self.unflooded.reached(slices), self.held.reached(slices.saturating_sub(2))];
+            Some(std::array::from_fn(|level| peaks[level].zip(held[level], u64::min)))
         }
+    }
+
+    /// What it reached in three slices without an alert, however briefly. No limit may fall below that.
+    pub(super) fn pulses(&self) -> Peaks {
+        self.unflooded.reached(SLICES_TO_SUSTAIN)
     }
 
     /// Whether [`Self::sustained`] rests on alerts that may as well be attacks.
@@ -182,21 +178,26 @@ impl Terms {
         (rate as f64 * self.headroom).ceil() as u64
     }
 
-    pub(super) fn propose(&self, limits: &Limits, level: Level, sustained: Volume) -> Limit {
-        let propose = |unit, of: fn(Limit) -> u64, rate: u64| {
+    pub(super) fn propose(&self, limits: &Limits, level: Level, sustained: Volume, pulses: Volume) -> Limit {
+        let propose = |unit, of: fn(Limit) -> u64, rate: u64, pulses: u64| {
             let (present, needed) = (of(limits.at(level)), self.needed(rate));
             let learned = of(self.learn(sustained));
             let is_chosen = !limits.built_in.contains(level, unit);
             match present {
                 UNLIMITED => present,
-                _ if self.may_lower => learned,
+                _ if self.may_lower && learned > pulses => learned,
                 _ if is_chosen && present >= needed.max(of(self.least_worth)) => present,
                 _ => learned.max(present),
             }
         };
         Limit {
-            pps: propose(Unit::Packets, |limit| limit.pps, sustained.packets),
-            bps: propose(Unit::Bits, |limit| limit.bps, sustained.bytes.saturating_mul(8)),
+            pps: propose(Unit::Packets, |limit| limit.pps, sustained.packets, pulses.packets),
+            bps: propose(
+                Unit::Bits,
+                |limit| limit.bps,
+                sustained.bytes.saturating_mul(8),
+                pulses.bytes.saturating_mul(8),
+            ),
         }
     }
 }
@@ -219,7 +220,7 @@ mod tests {
         for packets in slices.iter().filter(|packets| **packets != 0) {
             history.add(
                 0,
-                [Volume { packets: packets.unsigned_abs(), bytes: 1 }; 3],
+                [[Volume { packets: packets.unsigned_abs(), bytes: 1 }; 3]; 2],
                 (*packets < 0).then_some(Flood::Alert),
             );
         }
@@ -257,9 +258,9 @@ mod tests {
     #[test]
     fn a_flood_under_a_rule_is_never_learned_however_long_it_lasts() {
         let (mut history, second) = (History::default(), |packets| [Volume { packets, bytes: 1 }; 3]);
-        (0..9).for_each(|_| history.add(0, second(60), Some(Flood::Rule)));
+        (0..9).for_each(|_| history.add(0, [second(60); 2], Some(Flood::Rule)));
         assert_eq!(history.sustained(9), None);
-        history.add(0, second(5), None);
+        history.add(0, [second(5); 2], None);
         assert_eq!(history.sustained(10), Some(second(5)));
     }
 
@@ -268,8 +269,8 @@ mod tests {
         let second = |packets| [Volume { packets, bytes: 1 }; 3];
         for (unwatched, sustained) in [(1, Some(second(60))), (4, None)] {
             let mut history = History::default();
-            (0..unwatched).for_each(|_| history.add(0, second(5), Some(Flood::Unwatched)));
-            (0..4).for_each(|_| history.add(0, second(60), Some(Flood::Alert)));
+            (0..unwatched).for_each(|_| history.add(0, [second(5); 2], Some(Flood::Unwatched)));
+            (0..4).for_each(|_| history.add(0, [second(60); 2], Some(Flood::Alert)));
             assert_eq!(history.sustained(unwatched + 4), sustained);
         }
     }
@@ -288,8 +289,12 @@ mod tests {
             (UNLIMITED, BuiltIn::NONE, 1000, true, UNLIMITED),
         ] {
             let limits = Limits { host: pps(present), built_in, ..Limits::NONE };
-            let limit =
-                Terms { may_lower, ..terms }.propose(&limits, Level::Host, Volume { packets, bytes: 0 });
+            let limit = Terms { may_lower, ..terms }.propose(
+                &limits,
+                Level::Host,
+                Volume { packets, bytes: 0 },
+                Volume::ZERO,
+            );
             assert_eq!(limit, pps(proposed), "{present} {packets}");
         }
     }

@@ -12,10 +12,10 @@ use std::ops::Range;
 use floodwall_attacks::{Record, Search};
 use floodwall_model::{BySubject, Customers, Epoch, Plan, RowId, Time, Volume, subnet_of};
 use floodwall_rules::policy::outermost;
+use floodwall_wire::query::{self, HeldPeaks};
 use ipnet::IpNet;
 
 use crate::offload::offload;
-use crate::traffic::Peak;
 use crate::{Api, Error};
 
 const DAY: i64 = 86_400;
@@ -84,7 +84,8 @@ impl Period {
     async fn read<R: Reader>(&self, api: &Api, mut reader: R) -> Result<(R, Saved), Error> {
         let mut saved = Saved::default();
         for slice in self.slices() {
-            let (peaks, by_subject) = api.traffic.peaks_by_subject(slice.clone()).await?;
+            let query::Peaks { rows: peaks, by_subject, held, .. } =
+                api.traffic.all_peaks(slice.clone()).await?;
             if peaks.is_empty() {
                 continue;
             }
@@ -99,8 +100,9 @@ impl Period {
                         .into_iter()
                         .for_each(|id| hosts.entry(id).or_default().raise(peaks));
                 }
-                let busy = by_row(peaks, reader.customers(), &mut saved.split_rows);
+                let busy = by_row(HeldPeaks::at_most(&peaks).0, reader.customers(), &mut saved.split_rows);
                 reader.handle_busy_rows(&busy);
+                reader.handle_held(by_row(held.0, reader.customers(), &mut saved.split_rows));
                 for row in reader.rows_even_if_idle().into_iter().filter(|row| !busy.contains_key(row)) {
                     reader.handle_peaks(row, &slice, Peaks::default());
                 }
@@ -151,14 +153,11 @@ impl Saved {
 
 /// A slice's peaks by the rows that own those addresses now. A row that is gone counts in the wider one around it. Its
 /// busiest second may have been that row's too, so the two are added.
-fn by_row(saved: Vec<Peak>, customers: &Customers, split: &mut BTreeSet<IpNet>) -> BTreeMap<RowId, Peaks> {
-    let larger = |a: Volume, b: Volume| a.zip(b, u64::max);
-    // A row that changed its customer's name has peaks under each.
-    let mut of_then = BTreeMap::<IpNet, Peaks>::new();
-    for Peak { row, host, subnet, prefix, .. } in saved {
-        let held = of_then.entry(row).or_default();
-        *held = [larger(held[0], host), larger(held[1], subnet), larger(held[2], prefix)];
-    }
+fn by_row(
+    of_then: BTreeMap<IpNet, Peaks>,
+    customers: &Customers,
+    split: &mut BTreeSet<IpNet>,
+) -> BTreeMap<RowId, Peaks> {
     let mut of_now = BTreeMap::<RowId, Peaks>::new();
     for (row, [host, subnet, prefix]) in of_then {
         let mut inside = customers.inside(row).map(|inner| inner.prefix);
@@ -168,8 +167,8 @@ fn by_row(saved: Vec<Peak>, customers: &Customers, split: &mut BTreeSet<IpNet>) 
         let Some(id) = customers.covering(row) else { continue };
         let held = of_now.entry(id).or_default();
         let shares_subnet = row.prefix_len() > subnet_of(row.addr()).prefix_len();
-        let subnet = if shares_subnet { held[1] + subnet } else { larger(held[1], subnet) };
-        *held = [larger(held[0], host), subnet, held[2] + prefix];
+        let subnet = if shares_subnet { held[1] + subnet } else { held[1].larger(subnet) };
+        *held = [held[0].larger(host), subnet, held[2] + prefix];
     }
     of_now
 }
@@ -193,6 +192,8 @@ trait Reader: Send + 'static {
     fn handle_total(&mut self, _: Volume) {}
     /// Shows all of a slice's peaks, before it takes each row's.
     fn handle_busy_rows(&mut self, _: &BTreeMap<RowId, Peaks>) {}
+    /// Follows those with the part of each that was held for over ten seconds of a minute.
+    fn handle_held(&mut self, _: BTreeMap<RowId, Peaks>) {}
     fn handle_peaks(&mut self, row: RowId, slice: &Range<Epoch>, peaks: Peaks);
     /// The rows that it takes also where none of their traffic is saved.
     fn rows_even_if_idle(&self) -> Vec<RowId> {
@@ -227,7 +228,7 @@ mod tests {
         let customers = parse_customers(&file, &LimitTable::default()).unwrap();
         let peak = |(row, packets): (&str, u64)| {
             let each = Volume { packets, bytes: 0 };
-            Peak {
+            query::Peak {
                 customer: "acme".into(),
                 row: row.parse().unwrap(),
                 host: each,
@@ -243,7 +244,7 @@ mod tests {
             ("10.2.0.0/24", 9),
         ];
         let mut split = BTreeSet::new();
-        let peaks = by_row(saved.map(peak).into(), &customers, &mut split);
+        let peaks = by_row(HeldPeaks::at_most(&saved.map(peak)).0, &customers, &mut split);
         assert_eq!(
             Vec::from_iter(peaks.values().map(|levels| levels.map(|it| it.packets))),
             [[400, 400, 410]]

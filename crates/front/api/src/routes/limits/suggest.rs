@@ -60,7 +60,7 @@ pub(in crate::routes) struct SuggestQuery {
     /// Also give a total to each customer that has several rows and none.
     #[serde(default)]
     totals: bool,
-    /// Networks, with commas between. The recurring alerts of the rows in them are their own traffic, and are learned.
+    /// Networks, with commas between. The recurring alerts and pulses of the rows in them are their own traffic, and are learned.
     own: Option<String>,
     /// The most proposals and floods to list: 100 by default, and 0 for all.
     limit: Option<usize>,
@@ -137,7 +137,7 @@ struct Hiding {
 
 struct Learner {
     plan: Arc<Plan>,
-    /// The operator says that the recurring alerts of the rows in these are their own traffic.
+    /// The operator says that the recurring alerts and pulses of the rows in these are their own traffic.
     own: Vec<IpNet>,
     floods: Floods,
     /// For each row, those inside it that have floods.
@@ -146,6 +146,8 @@ struct Learner {
     seen: BTreeSet<RowId>,
     /// The rows whose saved traffic in the present slice is enough to hold a flood.
     loaded: BTreeSet<RowId>,
+    /// What each row held in the present slice.
+    held: BTreeMap<RowId, Peaks>,
     hiding: HashMap<RowId, Vec<Hiding>>,
     /// The starts of the slices in which any row may have had a rule that left no record.
     unwatched: BTreeSet<Epoch>,
@@ -170,6 +172,10 @@ impl Reader for Learner {
         self.loaded = busy.iter().filter(is_loaded).map(|(row, _)| *row).collect();
     }
 
+    fn handle_held(&mut self, held: BTreeMap<RowId, Peaks>) {
+        self.held = held;
+    }
+
     fn handle_peaks(&mut self, row: RowId, slice: &Range<Epoch>, mut peaks: Peaks) {
         // A narrower row may not have been there at the time of its flood. Wider rows come first, so it is unseen in the slice in
         // which it was carved out too. If it was away later, the flood shows in this row and not in its own.
@@ -190,8 +196,14 @@ impl Reader for Learner {
         }
         if peaks != Peaks::default() || flood == Some(Flood::Rule) {
             self.sight.handle_traffic(self.plan.customers.row(row).prefix, slice.start);
-            self.histories.entry(row).or_default().add(slice.start, peaks, flood);
-            self.totals.handle_peak(self.plan.customers.row(row), peaks[Level::Prefix as usize], flood);
+            let is_own = self.is_own(self.plan.customers.row(row));
+            let both = [peaks, self.held.get(&row).copied().filter(|_| !is_own).unwrap_or(peaks)];
+            self.histories.entry(row).or_default().add(slice.start, both, flood);
+            self.totals.handle_peak(
+                self.plan.customers.row(row),
+                both.map(|it| it[Level::Prefix as usize]),
+                flood,
+            );
         }
     }
 
@@ -224,6 +236,7 @@ pub(in crate::routes) async fn suggest(
             flooded_inside: flooded_inside(&plan.customers, &floods),
             seen: BTreeSet::new(),
             loaded: BTreeSet::new(),
+            held: BTreeMap::new(),
             plan,
             own,
             floods,
@@ -374,6 +387,10 @@ fn naming(why: &str, rows: &BTreeSet<IpNet>) -> Option<String> {
 }
 
 impl Learner {
+    fn is_own(&self, row: &Row) -> bool {
+        self.own.iter().any(|network| network.contains(&row.prefix))
+    }
+
     fn conclude(
         self,
         period: &Period,
@@ -392,7 +409,7 @@ impl Learner {
                 slices == saved.len() || slices >= history.flooded_slices() + SLICES_TO_SUSTAIN
             }
         };
-        let is_own = |row: &Row| self.own.iter().any(|network| network.contains(&row.prefix));
+        let is_own = |row: &Row| self.is_own(row);
         for (row, id) in self.plan.customers.rows().iter().zip(0..) {
             let history = self.histories.get(&id).unwrap_or(&idle);
             little_seen
@@ -414,10 +431,12 @@ impl Learner {
                 Level::ALL.into_iter().zip(["host", "subnet", "prefix"]).filter(|_| learned.is_some())
             {
                 let (peak, sustained) = (peaks[level as usize], sustained[level as usize]);
-                let (limit, mut proposed) =
-                    (row.limits.at(level), terms.propose(&row.limits, level, sustained));
+                let (limit, mut proposed) = (
+                    row.limits.at(level),
+                    terms.propose(&row.limits, level, sustained, history.pulses()[level as usize]),
+                );
                 exceeds |= proposed.load(peak) > 1.0;
-                let if_idle = terms.propose(&row.limits, level, Volume::ZERO);
+                let if_idle = terms.propose(&row.limits, level, Volume::ZERO, Volume::ZERO);
                 for (unit, old, if_idle, new) in [
                     (Unit::Packets, limit.pps, if_idle.pps, &mut proposed.pps),
                     (Unit::Bits, limit.bps, if_idle.bps, &mut proposed.bps),
@@ -520,7 +539,7 @@ mod tests {
         let file = floodwall_config::SourceFile { path: "customers.csv".into(), text };
         let customers = floodwall_config::parse_customers(&file, &Default::default()).unwrap();
         let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
-        let (own, floods, flooded_inside, seen, loaded, hiding, unwatched, sight, histories, totals) =
+        let (own, floods, flooded_inside, seen, loaded, held, hiding, unwatched, sight, histories, totals) =
             Default::default();
         Learner {
             plan,
@@ -529,6 +548,7 @@ mod tests {
             flooded_inside,
             seen,
             loaded,
+            held,
             hiding,
             unwatched,
             sight,
@@ -585,6 +605,33 @@ mod tests {
             is_written(Policy { never_block: list("10.0.0.7/32").into(), ..Policy::default() }),
             [false, true, true]
         );
+    }
+
+    /// What is proposed for a host that has a steady 100 kpps, and pulses in three minutes of five.
+    fn proposed_beside_pulses(limit: &str, pulse: u64, may_lower: bool, own: &[&str]) -> Option<u64> {
+        let period = Period { epochs: 0..300, slice_seconds: 60 };
+        let mut learner = learner(&format!("acme,10.0.0.0/16,{limit}"), Policy::default());
+        learner.own = own.iter().map(|it| it.parse().unwrap()).collect();
+        for (slice, peak) in period.slices().zip([100_000, pulse, pulse, pulse, 100_000]) {
+            learner.handle_held([(0, [Volume { packets: 100_000, bytes: 0 }; 3])].into());
+            learner.handle_peaks(0, &slice, [Volume { packets: peak, bytes: 0 }; 3]);
+        }
+        let all = learner.conclude(&period, &[0, 60, 120, 180, 240], Terms { may_lower, ..TERMS }, 9).0;
+        all.proposals.iter().find(|it| it.level == Level::Host).map(|it| it.proposed.pps)
+    }
+
+    #[test]
+    fn pulses_under_a_limit_change_no_proposal_unless_the_operator_calls_them_traffic() {
+        for pulse in [100_000, 120_000, 190_000] {
+            assert_eq!(proposed_beside_pulses("200k", pulse, false, &[]), Some(300_000));
+        }
+        assert_eq!(proposed_beside_pulses("200k", 190_000, false, &["10.0.0.0/8"]), Some(570_000));
+    }
+
+    #[test]
+    fn no_limit_is_lowered_under_pulses_that_recur() {
+        let lowered = |pulse| proposed_beside_pulses("2M", pulse, true, &[]);
+        assert_eq!([lowered(200_000), lowered(900_000).filter(|it| *it < 2_000_000)], [Some(300_000), None]);
     }
 
     #[test]

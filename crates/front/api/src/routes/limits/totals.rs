@@ -17,22 +17,22 @@ use super::suggest::Proposal;
 pub(super) struct Totals {
     /// A customer that has several rows and no total is to get one.
     pub(super) adds: bool,
-    /// By customer, the present slice.
-    sums: BTreeMap<String, (Volume, Option<Flood>)>,
+    /// By customer, the present slice's peaks and what was held of them.
+    sums: BTreeMap<String, ([Volume; 2], Option<Flood>)>,
     histories: BTreeMap<String, History>,
 }
 
 impl Totals {
-    pub(super) fn handle_peak(&mut self, row: &Row, peak: Volume, flood: Option<Flood>) {
+    pub(super) fn handle_peak(&mut self, row: &Row, [peak, held]: [Volume; 2], flood: Option<Flood>) {
         if self.adds || row.limits.total().is_some() {
             let (sum, worst) = self.sums.entry(row.customer.clone()).or_default();
-            (*sum, *worst) = (*sum + peak, flood.max(*worst));
+            (*sum, *worst) = ([sum[0] + peak, sum[1] + held], flood.max(*worst));
         }
     }
 
     pub(super) fn end_slice(&mut self, start: Epoch) {
         for (customer, (sum, flood)) in std::mem::take(&mut self.sums) {
-            self.histories.entry(customer).or_default().add(start, [sum; 3], flood);
+            self.histories.entry(customer).or_default().add(start, sum.map(|it| [it; 3]), flood);
         }
     }
 
@@ -63,7 +63,9 @@ impl Totals {
                 history.has_recurring_alerts(slices) && !rows.iter().all(|(row, _)| is_own(row));
             let Some([.., sustained]) = history.sustained(slices).filter(|_| !is_undecided) else { continue };
             let (mut limit, mut proposed) = match first.limits.total() {
-                Some(limit) => (limit, terms.propose(&first.limits, Level::Customer, sustained)),
+                Some(limit) => {
+                    (limit, terms.propose(&first.limits, Level::Customer, sustained, history.pulses()[2]))
+                }
                 None if rows.len() > 1 => (Limit::NONE, terms.learn(sustained)),
                 None => continue,
             };
