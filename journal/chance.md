@@ -6,6 +6,8 @@
 0.75 times a limit of 200,000 packets a second, sampled at 1 in 4,000, got 35 of 40 hosts blocked in 50 s. The contract now asks
 that such a target be blocked less than once a year, at 0.75 times any limit and at 0.9 times one that is worth 150 samples a second.
 
+A [later change](lasting-traffic.md) protects higher loads too.
+
 ## The test
 
 Traffic at θ times a limit that is worth W samples a second gives a Poisson count with mean μ = θWT in a span of T seconds. For a
@@ -33,7 +35,7 @@ The last cell is why the threshold cannot simply be raised, and why θ cannot re
 
 ## Checking it by importance sampling
 
-`cargo run --release -p floodwall-alarm --example false_blocks` draws 4,500 minutes for each cell. In each it samples one span at the
+An example program, which is now the test `false_blocks::table`, draws 4,500 minutes for each cell. In each it samples one span at the
 rate that just passes, and weighs the draw by its true likelihood. The figures are false blocks in a target's year, with their standard
 errors. They ask for no crossing, so they are upper bounds. The columns are the sampling rates, in equal parts of the traffic.
 

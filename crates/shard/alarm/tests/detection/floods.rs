@@ -36,7 +36,7 @@ fn one_second_at_half_over_the_limit_is_caught_however_late_half_of_it_is() {
 #[test]
 fn a_target_near_its_limit_is_blocked_soon_by_a_flood_and_in_the_end_by_a_lasting_excess() {
     for (target, scale) in [(victim(), 1), (hosts("10.1.2.0/24"), 10)] {
-        for (more, lasting, most_ms) in [(111, 2000, 400), (61, 1000, 800), (36, 9000, 2600)] {
+        for (more, lasting, most_ms) in [(111, 2000, 400), (61, 1000, 1000), (36, 9000, 2600)] {
             for onset in (3000..4000).step_by(61) {
                 let mut shard = shard();
                 shard.send(&target, Udp, 89 * scale, 0..13_000);

@@ -98,7 +98,11 @@ pub(super) fn choose<'a>(flood: &Flood<'a>, ground: Ground<'_>) -> Decision<'a> 
     };
     let (traffic, proof) = rest.as_ref().map_or((&flood.traffic, proof), |rest| (&rest.traffic, &rest.proof));
     let known = flood.history.known(traffic, proof.flood.end);
-    let span = flood_span(&known, flood.matched, proof);
+    let mut span = flood_span(&known, flood.matched, proof);
+    if flood.history.is_lost(&known, proof.flood.start) {
+        // A later onset would pass the flood's own start off as its past.
+        span.start = span.start.min(proof.flood.start);
+    }
     let taken = Taken { classes: flood.matched.as_matched(), ..Taken::default() };
     let taken = take((&known, &flood.history), &span, &proof.limit, taken, true);
     let age = |span| flood.sight.age_of(&traffic.pieces, span);
