@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use floodwall_model::{Crossing, Instant, NodeName};
+use floodwall_model::{Crossing, Instant, Level, NodeName};
 use floodwall_wire::edge::{EdgeReport, Lacks};
 use floodwall_wire::evidence::Evidence;
 
@@ -24,14 +24,14 @@ const REPORTS_WAIT: Duration = Duration::from_millis(500);
 
 #[allow(clippy::large_enum_variant, reason = "each is a whole message")]
 pub(crate) enum Work {
-    Evidence(NodeName, Evidence),
+    Evidence(Evidence),
     Report(NodeName, EdgeReport),
 }
 
 impl Work {
     fn lines(&self) -> usize {
         1 + match self {
-            Self::Evidence(_, Evidence::Crossings { crossings, .. }) => crossings.len(),
+            Self::Evidence(Evidence::Crossings { crossings, .. }) => crossings.len(),
             Self::Evidence(..) => 0,
             Self::Report(_, EdgeReport { lacks, drops, orphans, .. }) => {
                 let drops = drops.as_ref().map_or(0, |drops| drops.filters.len() + drops.uncounted.len());
@@ -40,16 +40,14 @@ impl Work {
         }
     }
 
-    /// Takes a slice from its end, unless that would be all of it.
+    /// Takes a slice from its end, unless that would be all of it. The picks for customers' totals stay together, since one
+    /// that came apart would pass for another replica's.
     fn split(&mut self) -> Option<Self> {
-        let Self::Evidence(replica, Evidence::Crossings { rules_version, crossings }) = self else {
-            return None;
-        };
-        let crossings = crossings.split_off(crossings.len().checked_sub(SLICE + 1)? + 1);
-        Some(Self::Evidence(
-            replica.clone(),
-            Evidence::Crossings { rules_version: *rules_version, crossings },
-        ))
+        let Self::Evidence(Evidence::Crossings { rules_version, crossings }) = self else { return None };
+        let others = crossings.partition_point(|it| it.level != Level::Customer);
+        let at = Some(crossings.len().saturating_sub(SLICE).min(others)).filter(|at| *at > 0)?;
+        let crossings = crossings.split_off(at);
+        Some(Self::Evidence(Evidence::Crossings { rules_version: *rules_version, crossings }))
     }
 }
 
@@ -95,10 +93,10 @@ pub(crate) struct Backlog {
 
 impl Backlog {
     pub(crate) fn push(&mut self, mut work: Work, now: Instant) {
-        if let Work::Evidence(_, Evidence::Crossings { crossings, .. }) = &mut work
+        if let Work::Evidence(Evidence::Crossings { crossings, .. }) = &mut work
             && crossings.len() > SLICE
         {
-            crossings.sort_by_key(urgency);
+            crossings.sort_by_key(|it| (it.level == Level::Customer, urgency(it)));
         }
         let queue = if matches!(work, Work::Report(..)) { &mut self.reports } else { &mut self.crossings };
         queue.push(now, work);
@@ -164,11 +162,11 @@ mod tests {
             fingerprint: None,
         };
         let crossings = detected_at.into_iter().map(crossing).collect();
-        Work::Evidence("replica".into(), Evidence::Crossings { rules_version: 0, crossings })
+        Work::Evidence(Evidence::Crossings { rules_version: 0, crossings })
     }
 
     fn newest(work: Work) -> Option<Time> {
-        let Work::Evidence(_, Evidence::Crossings { crossings, .. }) = work else { return None };
+        let Work::Evidence(Evidence::Crossings { crossings, .. }) = work else { return None };
         crossings.iter().map(|crossing| crossing.detected_at).max()
     }
 
@@ -181,6 +179,17 @@ mod tests {
         let turns = [Instant(0), Instant(0), later, later].map(|now| newest(backlog.pop(now).unwrap()));
         assert_eq!(turns, [Some(Time(7)), Some(Time(9)), None, Some(Time(1))]);
         assert_eq!(backlog.take_shed(), 0);
+    }
+
+    #[test]
+    fn the_picks_for_totals_come_in_one_slice() {
+        let (mut backlog, mut work) = (Backlog::default(), crossings(0..2000));
+        if let Work::Evidence(Evidence::Crossings { crossings, .. }) = &mut work {
+            crossings.iter_mut().step_by(2).for_each(|it| it.level = Level::Customer);
+        }
+        backlog.push(work, Instant(0));
+        let lines = std::iter::from_fn(|| backlog.pop(Instant(0))).map(|it| it.lines() - 1);
+        assert_eq!(Vec::from_iter(lines), [1000, SLICE, 1000 - SLICE]);
     }
 
     #[test]

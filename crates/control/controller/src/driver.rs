@@ -413,7 +413,7 @@ impl Driver {
     fn take_evidence(&mut self, replica: NodeName, evidence: Evidence) {
         match evidence {
             Evidence::Readings(readings) => self.accountant.send(Input::Readings(replica, readings)),
-            crossings => self.backlog.push(Work::Evidence(replica, crossings), self.handle.0.clock.instant()),
+            crossings => self.backlog.push(Work::Evidence(crossings), self.handle.0.clock.instant()),
         }
     }
 
@@ -436,7 +436,7 @@ impl Driver {
         for _ in 0..SLICES {
             let Some(work) = self.backlog.pop(self.handle.0.clock.instant()) else { break };
             self.decide(|decider, context| match work {
-                Work::Evidence(replica, evidence) => decider.handle_evidence(&replica, evidence, context),
+                Work::Evidence(evidence) => decider.handle_evidence(evidence, context),
                 Work::Report(enforcer, report) => {
                     decider.handle_edge(&enforcer, &report, context);
                     let speaks = self.leadership.is_some() || self.stands_in_for(&report);

@@ -85,7 +85,7 @@ fn context<'a>(ledger: &'a Ledger, plans: &'a Plans, now: Time, instant: Instant
 fn answer(ledger: &mut Ledger, plans: &Plans, crossings: Vec<Crossing>) {
     let (mut decider, evidence) =
         (Decider::default(), Evidence::Crossings { rules_version: u64::MAX, crossings });
-    decider.handle_evidence(&"a".into(), evidence, context(ledger, plans, START, Instant(0)));
+    decider.handle_evidence(evidence, context(ledger, plans, START, Instant(0)));
     for command in decider.poll_commands(context(ledger, plans, START, Instant(0))) {
         ledger.apply(&command, START, plans.newest()).expect("decisions are never refused");
     }

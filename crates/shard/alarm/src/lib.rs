@@ -32,7 +32,7 @@ pub use detector::{
 pub use division::without_rows;
 use floodwall_model::{Time, subnet_of};
 use floodwall_wire::alarm::SLICE_MS;
-pub use forwarder::Forwarder;
+pub use forwarder::{Forwarder, SavedPeriod};
 use ipnet::IpNet;
 pub use lookouts::Lookouts;
 
@@ -51,6 +51,9 @@ const QUARTER: i64 = SECOND as i64 / 4;
 /// How far back traffic counts. It covers the longest span that is tested, behind a flow cache's timeouts, and a flood
 /// behind the slowest router that a window waits for.
 const HORIZON: i32 = 160 * SECOND;
+
+/// Replicas that ask for a target's description within this time all get the one answer.
+const SAME_MS: i64 = 1000;
 
 /// A flow is *thin* if it has so many packets, over more than so many slices. Spreading the first and last packets of any
 /// other cannot lift nine tenths of a limit over it.

@@ -310,15 +310,7 @@ impl Rig {
     }
 
     pub(crate) fn hear_together(&mut self, rules_version: u64, crossings: Vec<Crossing>) {
-        self.hear_replica("replica-0", rules_version, crossings);
-    }
-
-    pub(crate) fn hear_replica(&mut self, replica: &str, rules_version: u64, crossings: Vec<Crossing>) {
-        self.decider.handle_evidence(
-            &replica.into(),
-            Evidence::Crossings { rules_version, crossings },
-            context!(self),
-        );
+        self.decider.handle_evidence(Evidence::Crossings { rules_version, crossings }, context!(self));
     }
 
     /// A replica says that a flood without a rule may be going on unseen.
@@ -418,7 +410,6 @@ impl Rig {
     pub(crate) fn decided_elsewhere(&self, crossings: Vec<Crossing>) -> Option<Command> {
         let mut other = Decider::default();
         other.handle_evidence(
-            &"replica-0".into(),
             Evidence::Crossings { rules_version: self.ledger.version(), crossings },
             context!(self),
         );

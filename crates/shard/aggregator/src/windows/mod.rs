@@ -229,14 +229,6 @@ impl Windows {
         self.ledgers.get_mut(&epoch).map(snapshot).unwrap_or_default()
     }
 
-    /// The newest complete window before an epoch that has been added up already, and so is quick to read.
-    pub(crate) fn newest_ready(&self, before: Epoch) -> Option<Epoch> {
-        let is_ready = |it: &Window| {
-            it.status == Status::Complete && it.counts.waiting().is_empty() && !it.counts.is_unmade()
-        };
-        self.ledgers.range(..before).rfind(|(_, window)| is_ready(window)).map(|(epoch, _)| *epoch)
-    }
-
     /// The memory that sketches take until they are added up.
     pub(crate) fn waiting_bytes(&self, epochs: impl RangeBounds<Epoch>) -> usize {
         self.ledgers.range(epochs).map(|(_, window)| window.counts.waiting_bytes()).sum()

@@ -5,7 +5,7 @@
 //! pass through the same queue as everything else, so that queue holds little more than one credit's worth, on any machine.
 //!
 //! A target that finds no credit waits here and loses nothing, since the collectors keep its records. Rows take turns: every
-//! row's first target goes before any row's second. In a *crowd*, watches are *plain*, and bring no descriptions.
+//! row's first target goes before any row's second.
 //! A host that has waited long enough for a proof starts with an [excerpt](super::excerpts), and in a storm most are made to.
 //! `journal/admission.md` and `journal/excerpts.md` have the measurements.
 
@@ -21,7 +21,6 @@ use floodwall_wire::alarm::Signs;
 use foldhash::quality::FixedState;
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
-use itertools::Itertools;
 
 use super::Detector;
 use super::excerpts::Excerpt;
@@ -40,8 +39,6 @@ const LEAST_CREDIT: usize = 32;
 const FIRST_CREDIT: usize = CREDIT_SUMS / WATCH_SUMS + CREDIT;
 /// More new targets than this within this time are a storm, which lasts for twice as long after.
 const STORM: (usize, i64) = (3 * CREDIT / 2, 750);
-/// More warm targets than this are a crowd while credit is scarce. The first matches of so many take a third of a second to choose.
-const CROWD: usize = 4 * CREDIT;
 /// In a storm, a row's targets are watched as soon as they can be only until it has brought so many hosts.
 const PROMPT: u32 = 2;
 /// The others first wait this long, by when a flood at twice its limit has the samples for a proof. Excerpts end then.
@@ -64,8 +61,8 @@ const ROW_MS: i64 = 10_000;
 pub(super) const MOST_WATCHED: [usize; 2] = [120_000, 200_000];
 /// The most targets that wait. Any more ask again for as long as they are warm.
 const MOST_WAITING: usize = 1 << 18;
-/// So many plain watches get their descriptions at a time, with so long between.
-const MADE_UP: (usize, i64) = (500, 200);
+/// The time between two tidyings.
+const TIDY_MS: i64 = 200;
 
 /// A target that waits for its turn.
 struct Wait {
@@ -190,8 +187,6 @@ impl Detector {
             self.admission.scarce_until = now.plus_ms(SCARCE_MS);
         }
         self.watchlist.is_scarce = now < self.admission.scarce_until;
-        self.watchlist.is_crowded =
-            self.watchlist.is_scarce && (self.watchlist.len() + self.waiting() > CROWD || self.is_in_haste());
         let Admission { hushed, queue, ripening, .. } = &mut self.admission;
         if hushed.0.is_empty() || now.ms_since(hushed.1) >= HUSH_MS {
             *hushed = (HashSet::default(), now);
@@ -208,7 +203,7 @@ impl Detector {
                 u64::from(wait.is_some() && is_host(target) && now.ms_since(came) > OVERDUE_MS);
             wait.into_iter().for_each(|wait| self.admit(target, wait));
         }
-        if now.ms_since(self.admission.tidied_at) >= MADE_UP.1 {
+        if now.ms_since(self.admission.tidied_at) >= TIDY_MS {
             self.admission.tidied_at = now;
             self.tidy_admission();
         }
@@ -254,19 +249,11 @@ impl Detector {
         }
     }
 
-    /// Forgets the rows that have calmed down. If there is time again, it has some plain watches described, starting with the
-    /// rows that have the fewest.
+    /// Forgets the rows that have calmed down.
     fn tidy_admission(&mut self) {
         self.admission.backfilled /= 2;
         self.admission.repaid /= 2;
         self.admission.rows.retain(|_, (_, last)| self.now.ms_since(*last) < ROW_MS);
-        if self.is_behind || !self.watchlist.has_room_to_describe(2 * MADE_UP.0) {
-            return;
-        }
-        let row_of = |target: &IpNet| self.plan.customers.covering(*target);
-        let rows = self.watchlist.plain().into_group_map_by(row_of).into_values();
-        let targets = rows.sorted_unstable_by_key(|own| (own.len(), own[0])).flatten();
-        targets.take(MADE_UP.0).for_each(|target| self.ask_for_description(target));
     }
 
     /// How many warm targets wait to be watched.

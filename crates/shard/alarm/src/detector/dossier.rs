@@ -80,14 +80,7 @@ impl Detector {
         let mut watchlist = Watchlist::default();
         watchlist.place = self.watchlist.place;
         let target = match &subject {
-            Subject::Target(hearing) => {
-                let row = self.plan.customers.row_around(hearing.target);
-                // A plain watch waits for no specimens, so the copy needs none.
-                if !row.is_some_and(|row| self.awaits_specimens(self.case(hearing, row, Test::Chosen))) {
-                    watchlist.add_unasked(hearing.target);
-                }
-                hearing.target
-            }
+            Subject::Target(hearing) => hearing.target,
             Subject::Customer(..) => IpNet::default(),
         };
         let copy = Box::new(Self {
@@ -98,6 +91,7 @@ impl Detector {
             collectors: self.collectors.clone(),
             carriers: self.carriers.of(target),
             watchlist,
+            described: self.described.get(&target).map(|it| (target, it.outline())).into_iter().collect(),
             tree: self.tree.copy_of(prefixes),
             customers: self.customers.floors_in(prefixes, &self.tree),
             is_behind: self.is_behind,

@@ -58,9 +58,7 @@ impl Detector {
         track.due.take_if(|_| node.log.is_empty());
         self.trials.push_back((self.now, track.asked.0, host));
         self.end_wait(host, since);
-        if self.watchlist.has_room_to_describe(1) {
-            self.ask_for_description(host);
-        }
+        self.ask_for_description(host);
     }
 
     /// Asks for the rest of a host's traffic if it has had only an excerpt, and says whether it did. Totals will do for some classes.
@@ -74,7 +72,7 @@ impl Detector {
         (track.since, track.asked) = (since, (self.watchlist.number(), self.now));
         track.excerpt = Some(Excerpt::Resumed);
         // Its matches have yet to be chosen, and no specimens have come since those of its excerpt.
-        if totalled.is_empty() && !self.watchlist.is_plain(host) {
+        if totalled.is_empty() {
             self.ask_for_description(host);
         }
         true

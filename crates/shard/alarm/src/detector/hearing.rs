@@ -139,7 +139,7 @@ impl Detector {
         if holds {
             let track = &mut hearing.track;
             track.follow(stand_in);
-            (track.due, track.recalled) = (stand_in.due, std::mem::take(&mut stand_in.recalled));
+            track.due = stand_in.due;
             if stand_in.is_quiet != away.was_quiet {
                 (track.is_quiet, track.loud_at) = (stand_in.is_quiet, stand_in.loud_at);
             }
@@ -191,7 +191,6 @@ impl Detector {
         let track = self.tree.nodes[&target].track.insert(hearing.track);
         track.note_cost(cost);
         hearing.again_at.into_iter().for_each(|due| self.agenda.add(target, track, due));
-        self.recall.handle_judged(target, track, self.collectors.whole_from);
         hearing.repeats.into_iter().for_each(|due| self.agenda.add_repeat(target, due));
         self.new_proofs += hearing.new_proofs;
         found.append(&mut hearing.found);

@@ -28,7 +28,6 @@ mod postponed;
 mod proof;
 mod ration;
 mod reading;
-mod recall;
 mod repeat;
 mod sampled;
 mod series;
@@ -41,6 +40,7 @@ mod thin;
 mod totals;
 mod track;
 mod tree;
+mod usual;
 mod warmth;
 mod watchlist;
 
@@ -112,7 +112,6 @@ pub struct Detector {
     customers: customers::Customers,
     described: foldhash::HashMap<IpNet, shapes::Described>,
     reviews: matches::Reviews,
-    recall: recall::Recall,
     /// Each node, with the time of its next folding.
     foldings: VecDeque<(Time, IpNet)>,
     /// The ruled prefixes that stay watched however quiet they are.
@@ -170,7 +169,6 @@ impl Detector {
             agenda: Agenda::default(),
             described: Default::default(),
             reviews: Default::default(),
-            recall: Default::default(),
             foldings: VecDeque::new(),
             read: BTreeSet::new(),
             pieces: Vec::new(),

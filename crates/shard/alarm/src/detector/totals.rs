@@ -43,7 +43,7 @@ impl Detector {
         let have_begun = self.tree.nodes.get(&target).is_some_and(|node| node.totalled.1 == Slice::MAX);
         let is_heavy = self.tree.nodes.get(&target).is_some_and(|node| node.log.recent().len() >= HEAVY);
         let is_storm = self.agenda.unanswered() > STORM
-            || self.watchlist.is_plain(target)
+            || self.is_taking_in_storm()
             || self.ration.is_on
             || self.is_behind;
         let is_allowed =

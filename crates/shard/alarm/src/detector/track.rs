@@ -4,7 +4,7 @@
 //! before any second can be over the limit, and a bucket that overflows before any span can beat chance. These decide only
 //! when to look. Every verdict comes from the logs alone.
 
-use floodwall_model::{Class, ClassLimit, ClassSet, Crossing, Level, Limit, Row, Time, Volume, chance};
+use floodwall_model::{Class, ClassLimit, ClassSet, Crossing, Level, Limit, Row, Time, chance};
 use floodwall_wire::alarm::Tag;
 use ipnet::IpNet;
 
@@ -87,8 +87,6 @@ pub(super) struct Track {
     /// By [`Test`]: when a flood was first proved whose rule has yet to be chosen.
     pub(super) waits_since: [Option<Time>; 3],
     pub(super) unfitted: Option<Unfitted>,
-    /// The end of a break, and the most that a window from before it allows of each class.
-    pub(super) recalled: (Time, Box<[(Class, Volume)]>),
     /// The classes of which an operator's matches hit a part.
     pub(super) partly_ruled: ClassSet,
     /// It has a rule, and its traffic has been under the limit since it was last known to be over.
@@ -149,7 +147,6 @@ impl Track {
             choices: Default::default(),
             waits_since: Default::default(),
             unfitted: None,
-            recalled: Default::default(),
             partly_ruled: ClassSet::NONE,
             is_quiet: !matched.is_empty(),
             loudness: Bucket::empty(now),

@@ -12,8 +12,6 @@ use itertools::Itertools;
 use super::warmth::LATENESS_MS;
 use crate::is_host;
 
-/// The most watches that bring descriptions. Fitting matches to more floods would hold up their blocks.
-const MOST_DESCRIBED: usize = 6000;
 /// A watch that is wider than a host takes this much credit.
 const WIDE_CREDIT: usize = 4;
 /// The least time between two requests, by a replica's place in its shard. A request wakes every collector, and what any
@@ -40,15 +38,12 @@ pub(super) struct Watchlist {
     totalled_past: Vec<(IpNet, ClassSet)>,
     excerpts: Vec<(IpNet, Range<Time>)>,
     undescribed: Vec<IpNet>,
-    /// The wanted prefixes that bring no descriptions.
-    plain: BTreeSet<IpNet>,
+    unsettled: Vec<IpNet>,
     /// The credit that each watch on its way has taken, with its number.
     credits: VecDeque<(u32, usize)>,
     /// What the next has taken, and what all have together.
     credit: [usize; 2],
     pub(super) is_scarce: bool,
-    /// Credit is scarce, and there is no time to choose matches for all that want it.
-    pub(super) is_crowded: bool,
     /// This replica's, among those of its shard.
     pub(super) place: usize,
     pub(super) is_rationed: bool,
@@ -68,17 +63,12 @@ impl Watchlist {
         if *reasons == 1 {
             self.ask(prefix, USUAL_BACKFILL);
             self.take_credit(prefix);
-            if !self.has_room_to_describe(0) {
-                self.plain.insert(prefix);
-            }
         }
     }
 
-    /// The same for a plain watch that is to be [asked for](Self::ask) later.
+    /// The same for a watch that is to be [asked for](Self::ask) later.
     pub(super) fn add_unasked(&mut self, prefix: IpNet) {
-        let reasons = self.wanted.entry(prefix).or_default();
-        *reasons += 1;
-        self.plain.extend((*reasons == 1).then_some(prefix));
+        *self.wanted.entry(prefix).or_default() += 1;
     }
 
     pub(super) fn ask_for_excerpt(&mut self, host: IpNet, arrivals: Range<Time>) {
@@ -111,29 +101,21 @@ impl Watchlist {
         before - self.credit[1]
     }
 
-    pub(super) fn has_room_to_describe(&self, more: usize) -> bool {
-        !self.is_crowded && self.wanted.len() - self.plain.len() + more <= MOST_DESCRIBED
-    }
-
-    pub(super) fn is_plain(&self, prefix: IpNet) -> bool {
-        self.plain.contains(&prefix)
-    }
-
-    pub(super) fn plain(&self) -> impl Iterator<Item = IpNet> {
-        self.plain.iter().copied()
-    }
-
     /// Asks for the sums of a wanted prefix from some time on.
     pub(super) fn ask(&mut self, prefix: IpNet, since: Time) {
         self.changed.entry(prefix).and_modify(|asked| *asked = since.min(*asked)).or_insert(since);
         self.is_urgent = true;
     }
 
-    /// Asks for a description of a prefix's last seconds. Its watch, if it has one, is then no longer plain.
+    /// Asks for a description of a prefix's last seconds.
     pub(super) fn describe(&mut self, prefix: IpNet) {
-        self.plain.remove(&prefix);
         self.undescribed.push(prefix);
         self.is_urgent = true;
+    }
+
+    /// Asks with that description for what the prefix's rule hits, for a while.
+    pub(super) fn unsettle(&mut self, prefix: IpNet) {
+        self.unsettled.push(prefix);
     }
 
     /// The number of the watch by which the collectors will have been asked all that is wanted so far.
@@ -145,7 +127,6 @@ impl Watchlist {
         if let Some(reasons) = self.wanted.remove(&prefix).filter(|reasons| *reasons > 1) {
             self.wanted.insert(prefix, reasons - 1);
         } else {
-            self.plain.remove(&prefix);
             self.changed.insert(prefix, USUAL_BACKFILL);
         }
     }
@@ -182,7 +163,6 @@ impl Watchlist {
     }
 
     pub(super) fn clear(&mut self) {
-        self.plain.clear();
         self.retotalled.extend(std::mem::take(&mut self.totalled).into_keys());
         self.changed.extend(std::mem::take(&mut self.wanted).into_keys().map(|it| (it, USUAL_BACKFILL)));
     }
@@ -197,7 +177,6 @@ impl Watchlist {
             number: self.number,
             replaces: true,
             start: self.wanted.keys().sorted_unstable().map(|prefix| (*prefix, USUAL_BACKFILL)).collect(),
-            plain: self.plain().collect(),
             totalled: self.totalled.clone().into_iter().sorted_unstable_by_key(|(it, _)| *it).collect(),
             late_seconds: self.late_seconds(),
             ..Watch::default()
@@ -234,12 +213,12 @@ impl Watchlist {
         Some(Watch {
             number: self.number,
             replaces: false,
-            plain: start.iter().map(|(prefix, _)| *prefix).filter(|it| self.is_plain(*it)).collect(),
             start,
             totalled_past,
             excerpts,
             stop,
             totalled,
+            unsettle: std::mem::take(&mut self.unsettled),
             describe: std::mem::take(&mut self.undescribed),
             late_seconds: self.late_seconds(),
         })

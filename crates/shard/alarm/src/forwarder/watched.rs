@@ -15,8 +15,6 @@ pub(super) struct Watched {
     by_replica: BTreeMap<NodeName, HashSet<IpNet>>,
     /// How many replicas want each, and from when it has been sent.
     wanted: HashMap<IpNet, (u32, Time)>,
-    /// Those of them that some replica has wanted described.
-    described: HashSet<IpNet>,
     /// The time of the last tick.
     pub(super) now: Time,
     /// Those that were asked for since the last tick, and from when.
@@ -31,8 +29,8 @@ pub(super) struct Watched {
     presumed: HashSet<IpNet>,
     /// The targets for which that has changed since the last tick.
     pub(super) retotalled: BTreeSet<IpNet>,
-    /// Some have gone since the filters were made.
-    pub(super) has_shrunk: bool,
+    /// Those that have gone since the filters were made. Their sums are still sent, and may yet prove a flood.
+    pub(super) gone: HashSet<IpNet>,
 }
 
 impl Watched {
@@ -60,9 +58,8 @@ impl Watched {
             *replicas -= 1;
             if *replicas == 0 {
                 self.wanted.remove(&prefix);
-                self.described.remove(&prefix);
                 self.presumed.remove(&prefix);
-                self.has_shrunk = true;
+                self.gone.insert(prefix);
             }
         }
         for (prefix, (_, since)) in start.zip(&watch.start) {
@@ -80,7 +77,6 @@ impl Watched {
             let both = self.excerpts.entry(*host).or_insert(arrivals.clone());
             *both = both.start.min(arrivals.start)..both.end.max(arrivals.end);
         }
-        self.described.extend(watch.described().filter(|prefix| self.wanted.contains_key(prefix)));
         if !own.is_empty() {
             self.by_replica.insert(replica.clone(), own);
         }
@@ -117,8 +113,8 @@ impl Watched {
         each.reduce(|all, own| all.without(ClassSet::ALL.without(own))).unwrap_or_default()
     }
 
-    pub(super) fn is_described(&self, prefix: IpNet) -> bool {
-        self.described.contains(&prefix)
+    pub(super) fn has_sums_sent(&self, prefix: IpNet) -> bool {
+        self.wanted.contains_key(&prefix) || self.gone.contains(&prefix)
     }
 
     pub(super) fn all(&self) -> impl Iterator<Item = IpNet> + Clone {

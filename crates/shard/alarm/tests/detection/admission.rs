@@ -61,13 +61,6 @@ fn victims_that_wait_over_two_seconds_are_counted() {
 }
 
 #[test]
-fn collectors_describe_few_of_a_storms_victims_until_it_has_been_taken_in() {
-    let mut shard = storm(1000);
-    shard.play_until(1500);
-    assert!(shard.described.len() < VICTIMS / 5, "{}", shard.described.len());
-}
-
-#[test]
 fn a_storm_of_heavy_records_makes_few_other_hosts_warm() {
     let mut shard = Shard::with_collectors(vec![row("10.0.0.0/8", [100, 1 << 20, 1 << 30])], 1);
     shard.commits = false;

@@ -58,24 +58,24 @@ fn a_flood_that_has_just_changed_in_the_export_is_not_let_through_and_its_rule_i
     }
 }
 
+/// Until its next samples come, such a flood has the export of one that has not changed, whose service must be freed.
 #[test]
-#[should_panic(expected = "udp length 1200")]
-fn known_issue_a_flood_that_changes_just_as_its_rule_is_narrowed_is_not_let_through() {
-    for seed in 0..5 {
-        let played = changing_under_a_coarse_rule(seed, false, ONSET + 755);
-        assert!(stays_stopped(&played, ONSET + 755), "{seed}{}", played.0.story());
+fn a_flood_that_changes_just_as_its_rule_is_narrowed_has_a_new_floods_deadline() {
+    for (seed, ms) in itertools::iproduct!(0..5, (720..900).step_by(15)) {
+        let played = changing_under_a_coarse_rule(seed, false, ONSET + ms);
+        assert!(stays_stopped(&played, ONSET + ms + 500), "{seed}, {ms}{}", played.0.story());
     }
 }
 
+/// Neither is in the export, so matches for the first flood would let the second through.
 #[test]
-#[should_panic(expected = "the service stays dropped")]
-fn known_issue_a_rule_that_began_coarse_is_narrowed_behind_hidden_drops() {
-    let (shard, _) = changing_under_a_coarse_rule(0, true, END);
-    assert!(
-        shard.dropped(victim()[0].into(), &voice(), END) <= 0.06,
-        "the service stays dropped{}",
-        shard.story()
-    );
+fn behind_hidden_drops_a_coarse_rule_stays_whether_or_not_its_flood_has_changed() {
+    let [same, changed] = [END, ONSET + 700].map(|at| changing_under_a_coarse_rule(0, true, at).0);
+    let times = |shard: &Shard| Vec::from_iter(shard.changes.iter().map(|(at, _)| *at));
+    assert_eq!(times(&same), times(&changed));
+    for shard in [same, changed] {
+        assert_eq!(shard.filters[&victim()[0].into()].whole(), Protocol::Udp.classes(), "{}", shard.story());
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Which protocols a rule takes, when a host has traffic of its own and everything is sampled at random.
 
 use floodwall_model::Class::{self, Esp, Gre, Icmp, Other, Tcp, Udp};
-use floodwall_model::{ClassSet, Volume};
+use floodwall_model::ClassSet;
 use floodwall_sketch::Sample;
 use rand::Rng;
 
@@ -271,23 +271,19 @@ fn a_weak_flood_takes_an_innocent_protocol_once_in_a_thousand_at_most_with_no_pa
     assert!(taken[0] + taken[1] <= 2, "an innocent protocol was taken {taken:?} times");
 }
 
-/// What a rule takes of UDP at 0.6 and TCP at 0.75 times the limit, of which one began as all collectors restarted. The windows
-/// may have the other from before.
-fn taken_after_a_restart(own: Class, has_window: bool, seed: u64) -> ClassSet {
+/// What a rule takes of UDP at 0.6 and TCP at 0.75 times the limit, of which one began as all collectors restarted.
+fn taken_after_a_restart(own: Class, keeps_disks: bool, seed: u64) -> ClassSet {
     let mut shard = Shard::new(vec![row("10.1.0.0/16", [100, 1 << 20, 1 << 20])]).seeded(seed);
-    shard.restarts = (0..6).map(|collector| (collector, 1000..ONSET)).collect();
-    for (class, packets) in [(Udp, 60 * u64::from(RATE)), (Tcp, 75 * u64::from(RATE))] {
-        let like = sample(victim()[0], class, START);
-        shard.sample_at_random(&victim(), like, packets as f64, ONSET..ONSET + 9000);
-        if class == own && has_window {
-            shard.window.push((class, Volume { packets, bytes: packets * like.bytes }));
-        }
+    (shard.restarts, shard.keeps_disks) = ((0..6).map(|it| (it, 6000..12_000)).collect(), keeps_disks);
+    for (class, packets) in [(Udp, 60 * RATE), (Tcp, 75 * RATE)] {
+        let (like, from) = (sample(victim()[0], class, START), if class == own { -1000 } else { 12_000 });
+        shard.sample_at_random(&victim(), like, packets.into(), from..21_000);
     }
     shard.play().iter().fold(ClassSet::NONE, |all, it| all | it.classes)
 }
 
 #[test]
-fn a_flood_under_the_limit_by_itself_is_told_by_a_window_from_before_a_restart() {
+fn a_flood_under_the_limit_by_itself_is_told_by_the_profile_from_before_a_restart() {
     for seed in 0..20 {
         for (own, flood) in [(Udp, Tcp), (Tcp, Udp)] {
             assert_eq!(taken_after_a_restart(own, true, seed), ClassSet::from(flood).as_matched(), "{seed}");
@@ -296,7 +292,7 @@ fn a_flood_under_the_limit_by_itself_is_told_by_a_window_from_before_a_restart()
 }
 
 #[test]
-fn with_no_window_either_the_two_are_alike_and_tcp_is_spared() {
+fn on_empty_disks_the_two_are_alike_and_tcp_is_spared() {
     assert_eq!(taken_after_a_restart(Udp, false, 0), ClassSet::from(Udp).as_matched());
 }
 

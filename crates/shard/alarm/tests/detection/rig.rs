@@ -1,12 +1,12 @@
 //! Collectors' forwarders feeding one replica, a tick at a time.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_alarm::{Detector, Dossier, Forwarder};
+use floodwall_alarm::{Detector, Dossier, Forwarder, SavedPeriod};
 use floodwall_model::*;
 use floodwall_sketch::{Sample, Treatment};
 use floodwall_wire::alarm::Watch;
@@ -124,14 +124,14 @@ pub(crate) struct Shard {
     pub(crate) misread_ms: i64,
     /// When no collector ticks.
     pub(crate) paused: Range<i64>,
-    /// What the replica's last complete window before a restart has of any target.
-    pub(crate) window: Vec<(Class, Volume)>,
+    /// Whether they keep their disks, and what each has saved there.
+    pub(crate) keeps_disks: bool,
+    disks: Vec<Vec<SavedPeriod>>,
     pub(crate) all_crossings: Vec<(Time, Crossing)>,
     /// Those of all alarms.
     pub(crate) bytes: usize,
     pub(crate) sums: usize,
     pub(crate) too_late: u32,
-    pub(crate) described: BTreeSet<IpNet>,
     pub(crate) random: StdRng,
     watches: Vec<VecDeque<(Time, Watch)>>,
     version: u64,
@@ -192,12 +192,12 @@ impl Shard {
             misread_ms: 0,
             restarts: Vec::new(),
             paused: 0..0,
-            window: Vec::new(),
+            keeps_disks: false,
+            disks: vec![Vec::new(); collectors],
             all_crossings: Vec::new(),
             bytes: 0,
             sums: 0,
             too_late: 0,
-            described: BTreeSet::new(),
             random: StdRng::seed_from_u64(1),
             watches: vec![VecDeque::new(); collectors],
             now,
@@ -382,9 +382,11 @@ impl Shard {
             };
             if self.restarts.iter().any(is_down) {
                 *forwarder = Forwarder::new(self.plans.clone(), self.random.random(), now);
+                forwarder.restore_profile(self.disks[usize::from(collector)].clone());
                 *watches = [(now, self.detector.whole_watch())].into();
                 continue;
             }
+            self.disks[usize::from(collector)].extend(forwarder.poll_period().filter(|_| self.keeps_disks));
             while let Some((_, watch)) = watches.pop_front_if(|(due, _)| *due <= now) {
                 forwarder.handle_watch(&"a".into(), &watch);
             }
@@ -407,7 +409,6 @@ impl Shard {
                 self.bytes += alarm.size();
                 self.sums += alarm.sum_count();
                 self.too_late += alarm.lacks.too_late;
-                self.described.extend(alarm.looks.iter().flat_map(|it| &it.descriptions).map(|it| it.target));
                 self.detector.handle_alarm(
                     collector,
                     &alarm,
@@ -423,9 +424,6 @@ impl Shard {
             while let Some((_, dossier)) = self.dossiers.pop_front_if(|(due, _)| *due <= now) {
                 crossings.extend(self.detector.handle_outcome(dossier.judge()));
             }
-        }
-        for target in self.detector.poll_lost_past().into_iter().flat_map(|(_, targets)| targets) {
-            self.detector.handle_past(target, self.window.iter().copied());
         }
         if let Some(watch) = self.detector.poll_watch() {
             for (watches, ms) in self.watches.iter_mut().zip(&self.watch_ms) {

@@ -134,7 +134,7 @@ fn a_rationed_replica_takes_totals_of_a_siblings_flood_for_as_long_as_it_leaves_
 
 #[test]
 fn a_flood_that_changed_under_a_wide_match_during_a_shortage_is_not_let_through_when_that_is_narrowed() {
-    for (seed, is_replica) in (0..8).zip([false, true].into_iter().cycle()) {
+    for (seed, is_replica) in (0..24).zip([false, true].into_iter().cycle()) {
         let mut shard = shard().seeded(seed);
         let (alike, apart) = (&voice()[..1], one_length(150));
         shard.carry(&victim(), &voice(), 40.0, -2500..20_000);
@@ -147,7 +147,10 @@ fn a_flood_that_changed_under_a_wide_match_during_a_shortage_is_not_let_through_
         shard.stretch_ms = PERIOD_MS;
         shard.play();
         let mut times = (read_by(11_800)..20_000).step_by(100);
-        assert!(times.all(|ms| shard.dropped(host(), &apart, ms) >= 0.85), "{seed}{}", shard.story());
+        // No filter stops less of it than the wide one did, which must leave less than the limit.
+        let least = shard.dropped(host(), &apart, 9000).min(0.85);
+        assert!(240.0 * (1.0 - least) < 100.0, "{seed}{}", shard.story());
+        assert!(times.all(|ms| shard.dropped(host(), &apart, ms) >= least), "{seed}{}", shard.story());
         assert!(shard.dropped(host(), &voice(), 20_000) <= 0.06, "{seed}{}", shard.story());
     }
 }

@@ -96,7 +96,7 @@ fn take_by_odds(
     mut taken: Taken,
     is_proved: bool,
 ) -> Taken {
-    let (all, matched) = (suspects(traffic, &history.recalled, flood, limit), taken.classes);
+    let (all, matched) = (suspects(traffic, &history.usual, flood, limit), taken.classes);
     let (units, seconds) = (units(limit.limit), seconds(flood.len() as Slice));
     let may_rise = if is_proved { ClassSet::ALL } else { taken.rising };
     loop {

@@ -26,8 +26,8 @@ pub(crate) struct History {
     pub(crate) holes: Vec<Holes>,
     /// The latest end of any of those.
     pub(crate) whole_from: Slice,
-    /// The most that each class had in one second before it, if the replica's windows have said.
-    pub(crate) recalled: Box<[(Class, Volume)]>,
+    /// What each class usually carries in a second, if the collectors' profiles say.
+    pub(crate) usual: Box<[(Class, Volume)]>,
     /// What a wider rule matches came as totals, until this target was watched.
     pub(crate) totalled: (ClassSet, Slice),
 }
