@@ -7,12 +7,13 @@ use std::time::Duration;
 use floodwall_keys::signing::Signer;
 use floodwall_model::{Instant, Member, NodeName, Plan, Plans, Role, Time};
 use floodwall_wire::Message;
-use floodwall_wire::link::{FolderTokens, FromController, Health, Ping, Pong, Seen, ToController};
+use floodwall_wire::link::{FolderTokens, FromController, Health, Ping, Pong, Seen, ToController, Undated};
 use floodwall_wire::rules::RuleUpdate;
 
 use crate::plans::{Membership, Missed, Publisher};
 use crate::reporter::Reporter;
 use crate::time::{ControllerTime, SavedErrors};
+use crate::uplink::undated;
 use crate::{Env, Event, Frame, Net, Peer, RuleSet};
 
 /// Enforcers come first: they are the ones that a block waits for.
@@ -32,6 +33,8 @@ pub struct NodeHealth {
     pub ready: bool,
     /// The version of the newest plan that it holds.
     pub plan: Option<u64>,
+    /// As in [`Health`].
+    pub awaits: Option<Undated>,
     seen: Seen,
     /// How far its wall clock is ahead of true time, give or take the network's delay.
     pub clock_error_ms: i64,
@@ -87,6 +90,7 @@ impl Roster {
             is_first_contact: !nodes.contains_key(name),
             ready: false,
             plan: None,
+            awaits: None,
             seen: Seen::default(),
             clock_error_ms: 0,
             detail: "{}".into(),
@@ -96,8 +100,8 @@ impl Roster {
 
     fn handle_health(&self, name: &str, health: Health) {
         self.change(name, |node| {
-            (node.ready, node.plan, node.seen, node.detail) =
-                (health.ready, health.plan, health.seen, health.detail);
+            (node.ready, node.plan, node.seen, node.awaits, node.detail) =
+                (health.ready, health.plan, health.seen, health.awaits, health.detail);
         });
     }
 
@@ -119,6 +123,7 @@ pub struct Downlink {
     membership: Membership,
     roster: Roster,
     plans: Option<Plans>,
+    undated: Vec<Undated>,
     rules: Option<RuleSet>,
     /// The whole rule set, encoded for the first node that needed it.
     whole_rules: Option<Frame>,
@@ -143,6 +148,7 @@ impl Downlink {
             membership: Membership::default(),
             roster,
             plans: None,
+            undated: Vec::new(),
             rules: None,
             whole_rules: None,
             changes: 0,
@@ -163,6 +169,13 @@ impl Downlink {
         self.membership.update(&self.env.net, &plans, self.env.clock.now());
         self.publisher.publish(&self.env.disk, plans.clone());
         self.plans = Some(plans);
+    }
+
+    /// Tells the replicas of the committed plans that have no date yet.
+    pub fn publish_undated(&mut self, plans: Vec<Undated>) {
+        let new = plans.iter().filter(|it| !self.undated.contains(it));
+        new.for_each(|it| self.tell(&[Role::Aggregator], &undated(*it)));
+        self.undated = plans;
     }
 
     /// Until plans are next published, takes the members of one that this controller has from its disk or the replicas,
@@ -302,6 +315,9 @@ impl Downlink {
         self.roster.handle_up(&peer.name, self.env.clock.now());
         if peer.role == Role::Controller {
             return self.reporter.handle_up(&peer.name);
+        }
+        if peer.role == Role::Aggregator {
+            self.undated.iter().for_each(|it| _ = self.env.net.send(&peer.name, &undated(*it)));
         }
         self.offer_plans(peer.role, std::slice::from_ref(&peer.name));
         if let Some(rules) = &self.rules {

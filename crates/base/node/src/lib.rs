@@ -29,6 +29,7 @@ pub use downlink::{Downlink, NodeHealth, Roster};
 pub use monitor::Monitor;
 pub use net::{Event, Frame, Inbox, Net, Peer, Stranger};
 pub use pages::{Leaf, Pages};
+pub use plans::AwaitedPlans;
 pub use rules::{RuleChanges, RuleFeed, RuleSet};
 pub use tokens::Tokens;
 pub use uplink::{Input, Uplink};

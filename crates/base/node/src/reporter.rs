@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwall_model::{Instant, NodeName, Role};
 use floodwall_wire::Message;
-use floodwall_wire::link::{Health, Ping, Seen, ToController};
+use floodwall_wire::link::{Health, Ping, Seen, ToController, Undated};
 use tokio::time::Sleep;
 
 use crate::{Clock, Env, Monitor, Net, Tokens};
@@ -39,6 +39,7 @@ pub(crate) struct Reporter {
     /// Pings say so, and a controller that has too few votes believes only those that do.
     pub(crate) has_had_true_time: bool,
     pub(crate) seen: Seen,
+    pub(crate) awaits: Option<Undated>,
 }
 
 impl Reporter {
@@ -54,9 +55,10 @@ impl Reporter {
             started: env.clock.instant(),
             next_round: env.clock.instant(),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
-            health: Health { ready: false, plan: None, seen: Seen::default(), detail: env.monitor.detail() },
+            health: Health { detail: env.monitor.detail(), ..Health::default() },
             has_had_true_time: false,
             seen: Seen::default(),
+            awaits: None,
         }
     }
 
@@ -113,8 +115,13 @@ impl Reporter {
 
     /// Sends the node's health if it has changed.
     pub(crate) fn report_health(&mut self, plan: Option<u64>) {
-        let health =
-            Health { ready: self.monitor.is_ready(), plan, seen: self.seen, detail: self.monitor.detail() };
+        let health = Health {
+            ready: self.monitor.is_ready(),
+            plan,
+            seen: self.seen,
+            awaits: self.awaits,
+            detail: self.monitor.detail(),
+        };
         if health != self.health {
             self.health = health.clone();
             self.net.broadcast(self.controllers.keys(), &Message::ToController(ToController::Health(health)));

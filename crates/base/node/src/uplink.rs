@@ -7,10 +7,10 @@ use std::time::Duration;
 use floodwall_model::{NodeName, Plan, Plans, Role};
 use floodwall_wire::Message;
 use floodwall_wire::consensus::{Mark, Note, Testimony};
-use floodwall_wire::link::{FromController, PLAN_IN_FORCE, ToController};
+use floodwall_wire::link::{FromController, PLAN_IN_FORCE, ToController, Undated};
 use floodwall_wire::rules::RuleUpdate;
 
-use crate::plans::{Fetcher, Membership, Relay};
+use crate::plans::{AwaitedPlans, Fetcher, Membership, Relay};
 use crate::reporter::Reporter;
 use crate::time::NodeTime;
 use crate::{Env, Event, Peer, RuleChanges, RuleFeed, RuleSet};
@@ -58,6 +58,7 @@ pub struct Uplink {
     fetcher: Fetcher,
     /// Only a replica gives it plans.
     relay: Relay,
+    awaited: AwaitedPlans,
     membership: Membership,
     rules: Option<Arc<RuleSet>>,
     feed: RuleFeed,
@@ -81,6 +82,7 @@ impl Uplink {
             true_time: NodeTime::new(reporter.longest_round),
             reporter,
             relay: Relay::default(),
+            awaited: AwaitedPlans::default(),
             membership: Membership::default(),
             rules: None,
             feed: RuleFeed::default(),
@@ -117,6 +119,11 @@ impl Uplink {
 
     pub fn plans(&self) -> &Plans {
         self.plans.as_ref().expect("start returns only with plans")
+    }
+
+    /// The plans that a replica has promised to wait for. Each new one also comes as a message.
+    pub fn awaited(&self) -> &AwaitedPlans {
+        &self.awaited
     }
 
     /// Empties the customers in [`Self::plans`], for an enforcer that has taken what it needs from them.
@@ -194,6 +201,8 @@ impl Uplink {
                 } else if peer.role == Role::Collector {
                     self.relay.handle_up(&self.env.net, &peer.name);
                     self.fetcher.vouchers.messages().for_each(|it| _ = self.env.net.send(&peer.name, &it));
+                } else {
+                    self.awaited.iter().for_each(|it| _ = self.env.net.send(&peer.name, &undated(it)));
                 }
                 self.ready.push_back(Input::Up(peer));
             }
@@ -273,6 +282,7 @@ impl Uplink {
                 self.poll_plans();
             }
             FromController::Plan(bytes) => self.fetcher.handle_plan(from, bytes),
+            FromController::Undated(plan) => self.await_plan(from, plan),
             FromController::Changes(changes) => self.fetcher.cache.note_changes(changes),
             FromController::Tokens(tokens) => {
                 self.env.tokens.learn(&tokens);
@@ -291,6 +301,23 @@ impl Uplink {
                     ));
                 }
             }
+        }
+    }
+
+    /// The siblings hear of it too, so that the promise outlives this process.
+    fn await_plan(&mut self, from: &Peer, plan: Undated) {
+        let held = self.plans.as_ref().map(|plans| plans.newest().version);
+        if held >= Some(plan.version) || !self.awaited.insert(plan) {
+            return;
+        }
+        self.env.net.broadcast_role(Role::Aggregator, &undated(plan));
+        self.ready.push_back(Input::Message(from.clone(), undated(plan)));
+        if self.reporter.awaits.is_none_or(|it| it.version < plan.version) {
+            // It may have completed any window that has ended.
+            let next = self.env.clock.is_synced().then(|| self.env.clock.now().epoch() + 1);
+            self.reporter.awaits =
+                Some(Undated { from: next.map_or(plan.from, |it| it.max(plan.from)), ..plan });
+            self.reporter.report_health(held);
         }
     }
 
@@ -314,6 +341,7 @@ impl Uplink {
         if self.env.me.role == Role::Aggregator {
             self.relay.set_plans(&self.env.disk, plans.clone());
         }
+        self.awaited.handle_plan(plans.newest().version);
         self.plans = Some(plans);
     }
 
@@ -331,4 +359,8 @@ impl Uplink {
         self.ready.extend(connected.into_iter().map(Input::Up));
         self.ready.extend(self.rules.clone().map(|rules| Input::Rules(rules, None)));
     }
+}
+
+pub(crate) fn undated(plan: Undated) -> Message {
+    Message::FromController(FromController::Undated(plan))
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use floodwall_model::{NodeName, Privilege};
+use floodwall_model::{Epoch, NodeName, Privilege};
 use serde::{Deserialize, Serialize};
 
 /// To a controller, from any node.
@@ -39,6 +39,15 @@ pub enum FromController {
     Voucher(Voucher),
     /// Those that are committed. Sent on connecting, and whenever they change.
     Tokens(FolderTokens),
+    /// A plan that is committed and has no date yet. Replicas are sent it, and pass it on to each other.
+    Undated(Undated),
+}
+
+/// A plan's version, and the earliest second in which it may take effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Undated {
+    pub version: u64,
+    pub from: Epoch,
 }
 
 /// The digests of the two tokens in a cluster's folder, and of all that they have been renewed from.
@@ -123,6 +132,8 @@ pub struct Health {
     /// The version of the newest plan that it holds.
     pub plan: Option<u64>,
     pub seen: Seen,
+    /// A replica's promise to complete no window from that second on, until it has that plan or a later one.
+    pub awaits: Option<Undated>,
     /// JSON, whose shape is up to the role.
     pub detail: Arc<str>,
 }

@@ -8,7 +8,6 @@ use floodwall_wire::link::FolderTokens;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{AuditLog, Entry, KEEP_DAYS};
-use crate::plans::{RELOAD_LEAD_SECONDS, Registry, lead};
 
 const MOST_TOKENS: usize = 10_000;
 
@@ -186,19 +185,6 @@ impl Access {
         self.tokens.remove(&digest);
         self.revoked.insert(digest);
         Ok(())
-    }
-
-    /// For a state that went by names alone: parts each customer from those who had its name before.
-    pub fn with_names_of(mut self, registry: &Registry) -> Self {
-        let Some(newest) = registry.newest() else { return self };
-        for (from, names) in registry.tenure().past_newcomers(newest) {
-            let committed_at = Time::start_of(from - lead(newest, RELOAD_LEAD_SECONDS));
-            Arc::make_mut(&mut self.namesakes)
-                .given_at
-                .extend(names.keys().map(|name| (name.clone(), committed_at)));
-            self.note_reuse(names);
-        }
-        self
     }
 
     /// Ends whatever was granted under names that now go to new customers.

@@ -30,7 +30,7 @@ use crate::missed::Missed;
 use crate::publisher::{Publisher, Writes};
 use crate::relay::Relay;
 use crate::state::{Change, Proposal, State};
-use crate::{Base, Handle, PackedTexts, drains, restore, startup, strangers};
+use crate::{Base, Handle, PackedTexts, dating, drains, restore, startup, strangers};
 
 const TICK: Duration = Duration::from_millis(100);
 /// A plan that is due later than this dates from before a step in true time, and is not waited for.
@@ -62,7 +62,8 @@ pub(crate) async fn run(
     let mut ticker = clock.ticker(TICK);
     let mut report = std::pin::pin!(startup::report(&handle, base, texts).fuse());
     let mut nodes_ahead = std::pin::pin!(restore::watch_for_nodes_ahead(&handle));
-    let mut dating = Box::pin(restore::keep_state_dated(&handle));
+    let mut dating = Box::pin(dating::date_plans(&handle));
+    let mut stamping = Box::pin(restore::keep_state_dated(&handle));
     let mut handovers = Box::pin(drains::keep_lead_away(&handle));
     let mut dismissals = std::pin::pin!(strangers::dismiss(&handle).fuse());
     loop {
@@ -74,6 +75,7 @@ pub(crate) async fn run(
             has_new_files = &mut report => driver.handle_started(has_new_files),
             never = &mut nodes_ahead => match never {},
             never = &mut dating => match never {},
+            never = &mut stamping => match never {},
             never = &mut handovers => match never {},
             () = &mut dismissals => false,
             Ok(()) = driver.state.changed() => driver.handle_state(),
@@ -181,6 +183,7 @@ impl Driver {
 
     fn handle_state(&mut self) -> bool {
         let state = self.state.borrow_and_update();
+        self.downlink.publish_undated(state.registry.waiting.iter().map(|it| it.undated()).collect());
         let Some(plans) = state.plans().filter(|_| self.caught_up) else { return false };
         let newest = plans.newest();
         if self.handle.0.plans.borrow().as_ref().is_none_or(|old| old.newest().version != newest.version) {

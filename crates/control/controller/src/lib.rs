@@ -11,6 +11,7 @@ mod authority;
 mod backlog;
 mod balance;
 mod balancing;
+mod dating;
 mod drains;
 mod driver;
 mod files;

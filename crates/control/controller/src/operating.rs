@@ -34,7 +34,7 @@ impl Handle {
         let registry = self.registry(Registry::clone);
         registry.admit(&draft, self.now())?;
         match self.request(deed, Request::Reload(Box::new(draft))).await? {
-            Outcome::Reloaded(outcome) => Ok(outcome?),
+            Outcome::Reloaded(outcome) => self.await_date(outcome?).await,
             _ => Err(Unavailable::Rejoining.into()),
         }
     }
@@ -42,7 +42,7 @@ impl Handle {
     /// Commits a plan that differs from the newest, which must have this version, only in some rows' places.
     pub async fn move_rows(&self, version: u64, places: Vec<Place>) -> Result<Reloaded, Error> {
         match self.propose(Change::MoveRows(version, places)).await? {
-            Outcome::Reloaded(outcome) => Ok(outcome?),
+            Outcome::Reloaded(outcome) => self.await_date(outcome?).await,
             _ => Err(Unavailable::Rejoining.into()),
         }
     }

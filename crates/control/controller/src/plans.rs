@@ -13,20 +13,13 @@ use std::sync::Arc;
 use floodwall_config::{keeps_changes, split_download};
 use floodwall_keys::generation;
 use floodwall_model::{Epoch, Lineage, Member, NodeName, Place, Plan, Plans, Role, ShardId, Time};
+use floodwall_wire::link::Undated;
 use serde::{Deserialize, Serialize};
 
+use crate::dating::{Cause, Waiting};
 use crate::files::{Base, Draft, PackedTexts, Route};
 use crate::tenure::Tenure;
 
-/// A reload takes effect this many seconds after it is proposed, so that every node has it in time even if it is
-/// the next leader that commits it.
-pub(crate) const RELOAD_LEAD_SECONDS: Epoch = 6;
-/// The same for the files that the controllers start with. They do not serve meanwhile.
-const START_LEAD_SECONDS: Epoch = 3;
-/// And a second later for each this many customer rows.
-const ROWS_A_SECOND: usize = 20_000;
-/// A plan that is due later than this was dated by a wrong clock.
-const LONGEST_LEAD_SECONDS: Epoch = 60;
 /// A plan is kept while a window this recent was counted under it.
 const KEEP_SECONDS: Epoch = 300;
 /// Every node holds the kept plans in memory. Beyond two plans, they may take this many bytes together.
@@ -117,11 +110,30 @@ pub struct Registry {
     pub(crate) revisions: VecDeque<Revision>,
     pub(crate) retired: Retired,
     pub(crate) tenure: Tenure,
+    /// The plans that follow `plans` and have no date yet, oldest first.
+    #[serde(default)]
+    pub(crate) waiting: Vec<Waiting>,
 }
 
 impl Registry {
+    /// The plan of the newest revision, against which a change is judged. It may have no date yet.
     pub fn newest(&self) -> Option<&Arc<Plan>> {
+        self.waiting.last().map(|it| &it.plan).or(self.dated())
+    }
+
+    /// The newest plan that has its date, and so is handed to the nodes.
+    pub fn dated(&self) -> Option<&Arc<Plan>> {
         self.plans.as_ref().map(Plans::newest)
+    }
+
+    pub(crate) fn has_dated(&self, version: u64) -> bool {
+        self.version() >= version && self.waiting.first().is_none_or(|it| it.plan.version > version)
+    }
+
+    /// When a revision that has been dated takes effect. Its own plan may have given way to a later one.
+    pub(crate) fn date_of(&self, version: u64) -> Option<Epoch> {
+        let plans = self.plans.as_ref()?;
+        Some(plans.iter().find(|it| it.version >= version).unwrap_or(plans.newest()).from)
     }
 
     /// The number of the newest revision, or zero.
@@ -231,12 +243,14 @@ impl Registry {
 
     /// Whether a reload may go ahead.
     pub(crate) fn admit(&self, draft: &Draft, at: Time) -> Result<(), Rejection> {
-        let Some(plans) = self.plans.as_ref().filter(|_| !self.has(draft)) else { return Ok(()) };
+        if self.plans.is_none() || self.has(draft) {
+            return Ok(());
+        }
         if !self.accepts(draft.base) {
             return Err(Rejection::Stale(self.version()));
         }
         self.check_members(&draft.plan)?;
-        if self.holds(draft.meaning) { Ok(()) } else { check_room(plans, &draft.plan, at) }
+        if self.holds(draft.meaning) { Ok(()) } else { self.check_room(&draft.plan, at) }
     }
 
     fn check_members(&self, plan: &Plan) -> Result<(), Rejection> {
@@ -260,12 +274,12 @@ impl Registry {
     ) -> Result<Reloaded, Rejection> {
         let stale = Rejection::Stale(self.newest().map_or(0, |newest| newest.version));
         let (revision, next) = (self.revision().cloned(), self.version() + 1);
-        let plans = self.plans.as_mut().filter(|plans| plans.newest().version == version);
-        let (plans, revision) = plans.zip(revision).ok_or(stale)?;
-        let mut plan = Plan::clone(plans.newest());
-        check_room(plans, &plan, at)?;
+        let newest = self.newest().filter(|newest| newest.version == version);
+        let (newest, revision) = newest.zip(revision).ok_or(stale)?;
+        let mut plan = Plan::clone(newest);
+        self.check_room(&plan, at)?;
         plan.move_rows(places);
-        push(plans, Plan { version: next, ..plan }, RELOAD_LEAD_SECONDS, Queue::Always, at);
+        self.waiting.push(Waiting::new(Plan { version: next, ..plan }, Cause::Move, at));
         // Only the last of a run of moves stays on record, so that they do not push operators' plans off it.
         self.revisions.pop_back_if(|last| last.route == Route::Balanced);
         self.revisions.push_back(Revision {
@@ -324,6 +338,7 @@ impl Registry {
     /// Makes the newest plan the first of a new lineage, under a number that no earlier one has used.
     pub(crate) fn begin_lineage(&mut self, at: Time) {
         let (version, revision) = (Lineage::first_number(self.version(), at), self.revision().cloned());
+        self.date(Undated { version, from: Epoch::MIN }, at);
         let Some(plans) = &mut self.plans else { return };
         *plans = Plans::new(Arc::new(plans.newest().restored(version, at.epoch())));
         self.edits.clear();
@@ -345,11 +360,12 @@ impl Registry {
         let rows = plan.customers.rows().len();
         if !self.holds(meaning) {
             let staying: BTreeSet<_> = plan.members.iter().map(|member| &member.name).collect();
-            let members = self.plans.iter().flat_map(|plans| &plans.newest().members);
+            let members = self.newest().into_iter().flat_map(|newest| &newest.members);
             let leaving = members.filter(|member| !staying.contains(&member.name));
-            self.retired.extend(leaving.map(|member| (member.name.clone(), member.key_generation)));
+            let leaving = Vec::from_iter(leaving.map(|member| (member.name.clone(), member.key_generation)));
+            self.retired.extend(leaving);
             self.retired.retain(|name, _| !staying.contains(name));
-            self.adopt(plan, meaning, route == Route::Start, Queue::IfNear, at);
+            self.adopt(plan, meaning, if route == Route::Start { Cause::Start } else { Cause::Reload }, at);
         }
         self.edits.clear();
         self.record(Revision { version, digest, at, by: by.into(), route, rows, texts });
@@ -366,8 +382,8 @@ impl Registry {
         }
     }
 
-    /// Adds a plan under the next number.
-    pub(crate) fn adopt(&mut self, mut plan: Plan, meaning: u64, at_start: bool, queue: Queue, at: Time) {
+    /// Adds a plan under the next number. Only the first needs no date, since nothing was counted before it.
+    pub(crate) fn adopt(&mut self, mut plan: Plan, meaning: u64, cause: Cause, at: Time) {
         // Forced old files do not bring a revoked key back.
         let members = self.newest().into_iter().flat_map(|newest| &newest.members);
         let generations: BTreeMap<_, _> =
@@ -377,49 +393,42 @@ impl Registry {
                 generation::after(generations.get(&member.name).copied().unwrap_or(0), member.key_generation);
         }
         (plan.version, self.meaning) = (self.version() + 1, meaning);
-        match &mut self.plans {
-            None => {
-                self.plans = Some(Plans::new(Arc::new(Plan { from: at.epoch(), ..plan })));
-                self.tenure.begin(at.epoch());
-            }
-            Some(plans) => {
-                let before = plans.newest().clone();
-                plan.inherit_places(&before);
-                push(plans, plan, if at_start { START_LEAD_SECONDS } else { RELOAD_LEAD_SECONDS }, queue, at);
-                self.tenure.note(&before, plans.newest());
-            }
+        if let Some(before) = self.newest() {
+            plan.inherit_places(before);
+            self.waiting.push(Waiting::new(plan, cause, at));
+        } else {
+            self.plans = Some(Plans::new(Arc::new(Plan { from: at.epoch(), ..plan })));
+            self.tenure.begin(at.epoch());
         }
     }
-}
 
-/// Whether a plan waits for an earlier one that is not yet in effect.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Queue {
-    Always,
-    /// Unless that one was dated by a wrong clock.
-    IfNear,
-}
+    /// Dates the last waiting plan up to a version, no sooner than the replicas have promised. Earlier ones give way to it.
+    pub(crate) fn date(&mut self, promised: Undated, at: Time) {
+        let count = self.waiting.partition_point(|it| it.plan.version <= promised.version);
+        let (Some(plans), Some(last)) = (&mut self.plans, self.waiting.drain(..count).next_back()) else {
+            return;
+        };
+        let before = plans.newest().clone();
+        let from = last.date(promised.from, before.from, at);
+        plans.push(Arc::new(Plan { from, ..Arc::unwrap_or_clone(last.plan) }.following(&before)));
+        plans.forget_before(at.epoch() - KEEP_SECONDS);
+        self.tenure.note(&before, plans.newest());
+    }
 
-/// Fails if the kept plans would take too much memory with one more.
-pub(crate) fn check_room(plans: &Plans, plan: &Plan, at: Time) -> Result<(), Rejection> {
-    let oldest = plans.at(at.epoch() - KEEP_SECONDS).version;
-    let kept = plans.iter().filter(|plan| plan.version >= oldest).map(|plan| &**plan);
-    let bytes = kept.chain([plan]).map(|plan| plan.footprint().max(LEAST_BYTES));
-    let has_room = plans.newest().version == oldest || bytes.sum::<usize>() <= MOST_KEPT_BYTES;
-    has_room.then_some(()).ok_or(Rejection::TooFrequent)
-}
+    /// How many of the waiting plans come from edited files.
+    pub(crate) fn waiting_edits(&self) -> usize {
+        self.waiting.iter().filter(|it| it.cause != Cause::Move).count()
+    }
 
-/// The seconds from a plan's commit until it takes effect.
-pub(crate) fn lead(plan: &Plan, least: Epoch) -> Epoch {
-    least + (plan.customers.rows().len() / ROWS_A_SECOND) as Epoch
-}
-
-/// Has a plan take effect no sooner than `least` seconds from now.
-fn push(plans: &mut Plans, plan: Plan, least: Epoch, queue: Queue, at: Time) {
-    let earliest = at.epoch() + lead(&plan, least);
-    let ahead = plans.newest().from;
-    let waits = queue == Queue::Always || ahead <= at.epoch() + LONGEST_LEAD_SECONDS;
-    let plan = Plan { from: if waits { earliest.max(ahead) } else { earliest }, ..plan };
-    plans.push(Arc::new(plan.following(plans.newest())));
-    plans.forget_before(at.epoch() - KEEP_SECONDS);
+    /// Fails if the kept plans would take too much memory with one more.
+    fn check_room(&self, plan: &Plan, at: Time) -> Result<(), Rejection> {
+        let Some(plans) = &self.plans else { return Ok(()) };
+        let oldest = plans.at(at.epoch() - KEEP_SECONDS).version;
+        let all = plans.iter().chain(self.waiting.iter().map(|it| &it.plan));
+        let kept = Vec::from_iter(all.filter(|plan| plan.version >= oldest).map(|plan| &**plan));
+        let bytes = kept.iter().chain([&plan]).map(|plan| plan.footprint().max(LEAST_BYTES));
+        (kept.len() == 1 || bytes.sum::<usize>() <= MOST_KEPT_BYTES)
+            .then_some(())
+            .ok_or(Rejection::TooFrequent)
+    }
 }

@@ -112,7 +112,9 @@ pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedText
         let (handle, change) = (handle.clone(), change());
         tokio::spawn(async move { handle.propose(change).await });
     }
-    drop(state.wait_for(|state| state.registry.plans.is_some()).await);
+    // The plan before may lack nodes that these files have, and would dismiss them.
+    let version = state.borrow().registry.version().max(1);
+    drop(state.wait_for(|state| state.registry.has_dated(version)).await);
     if !state.borrow().registry.holds(meaning) {
         tracing::warn!(
             "this controller's files differ from the plan in force, which stands; `floodwall plan DIR diff` shows how"

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use floodwall_consensus::Machine;
 use floodwall_model::{Epoch, Lineage, NodeName, Place, Plan, Plans, Role, Time};
 use floodwall_rules::{Command, Ledger, Origin, Refusal, Rule};
-use floodwall_wire::link::{FolderTokens, Seen};
+use floodwall_wire::link::{FolderTokens, Seen, Undated};
 use floodwall_wire::rules::Reached;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,8 @@ pub(crate) enum Change {
     Started(NodeName, Found),
     /// A controller has started with these.
     Tokens(NodeName, FolderTokens),
+    /// Dates a waiting plan. The replicas complete no window without it from that second on.
+    Date(Undated),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -84,9 +86,8 @@ impl Machine for State {
     type Outcome = Outcome;
 
     fn apply(&mut self, Proposal { at, change }: Proposal) -> Outcome {
-        let before = self.registry.meaning;
-        let room = self.registry.newest().map(|plan| (plan.policy.budget, plan.policy.trusted.len()));
-        let earlier = self.registry.newest().cloned();
+        let (earlier, edits) = (self.registry.dated().cloned(), self.registry.waiting_edits());
+        let room = earlier.as_ref().map(|plan| (plan.policy.budget, plan.policy.trusted.len()));
         // Controllers on a backup can report their start before any node tells them what they lack.
         let is_start = matches!(change, Change::Started(..) | Change::Tokens(..));
         let mut outcome = Outcome::Nothing;
@@ -103,6 +104,7 @@ impl Machine for State {
             Change::MoveRows(version, places) => {
                 outcome = Outcome::Reloaded(self.registry.move_rows(version, places, at));
             }
+            Change::Date(promised) => self.registry.date(promised, at),
             Change::Begin(lineage, is_backup) => self.begin(lineage, is_backup, at),
             Change::Tokens(controller, tokens) => {
                 if self.access.list(tokens) {
@@ -111,10 +113,11 @@ impl Machine for State {
                 }
             }
         }
-        if let Some(earlier) = earlier.filter(|_| self.registry.meaning != before) {
+        let is_new = earlier.is_none() || self.registry.waiting_edits() < edits;
+        if let Some(earlier) = earlier.filter(|_| is_new) {
             self.give_names(&earlier, at);
         }
-        if let Some(plan) = self.registry.newest().filter(|_| self.registry.meaning != before) {
+        if let Some(plan) = self.registry.dated().filter(|_| is_new) {
             self.ledger.apply_plan(plan, at);
             if room.is_some_and(|(budget, trusted)| {
                 plan.policy.budget < budget || plan.policy.trusted.len() > trusted
@@ -123,7 +126,7 @@ impl Machine for State {
             }
         }
         if let Some(plans) = &self.registry.plans {
-            self.ledger.follow_plans(plans, self.registry.meaning != before, at);
+            self.ledger.follow_plans(plans, is_new, at);
         }
         if !is_start {
             self.known_through = at.epoch();
@@ -161,7 +164,7 @@ impl State {
 
     /// Parts the newest plan's new customers from any who had their names before.
     fn give_names(&mut self, earlier: &Plan, at: Time) {
-        let Some(newest) = self.registry.newest() else { return };
+        let Some(newest) = self.registry.dated() else { return };
         let mut names = self.registry.tenure.newcomers(earlier, newest);
         // Minutes and records outlive a restore, which forgets whose they were.
         names.values_mut().for_each(|since| *since = self.restored_at.map_or(0, Time::epoch).max(*since));
@@ -200,8 +203,20 @@ impl State {
     }
 
     fn command(&mut self, commands: &[Command], at: Time) -> Outcome {
-        let Some(plans) = &self.registry.plans else { return Outcome::Nothing };
-        let outcomes = commands.iter().map(|command| self.ledger.apply(command, at, plans.newest()));
+        let (Some(dated), Some(newest)) = (self.registry.dated(), self.registry.newest()) else {
+            return Outcome::Nothing;
+        };
+        let outcomes = commands.iter().map(|command| match command {
+            // Nothing evicts an operator's rule, so none may take a place that a waiting plan has given up.
+            Command::Block(block) | Command::Replace(block)
+                if newest.policy.budget < dated.policy.budget
+                    && self.ledger.rule(block.target.trunc()).is_none()
+                    && self.ledger.rules().len() >= newest.policy.budget as usize =>
+            {
+                Err(Refusal::Budget(newest.policy.budget))
+            }
+            _ => self.ledger.apply(command, at, dated),
+        });
         outcomes.fold(Outcome::Nothing, |_, outcome| Outcome::Rules(outcome))
     }
 

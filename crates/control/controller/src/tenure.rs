@@ -100,31 +100,6 @@ impl Tenure {
         found
     }
 
-    /// The same for the latest holder of each name in all noted changes, by the second in which its plan took effect.
-    pub(crate) fn past_newcomers(&self, newest: &Plan) -> BTreeMap<Epoch, BTreeMap<String, Epoch>> {
-        let mut rows = HashMap::<&str, usize>::new();
-        rows_of(newest).for_each(|(name, _)| *rows.entry(name).or_default() += 1);
-        let mut found = HashMap::new();
-        for change in self.changes.iter().rev() {
-            for name in newcomers(&change.added, &change.removed, |name| rows.get(name).copied().unwrap_or(0))
-            {
-                found.entry(name).or_insert((change.from, self.known_from));
-            }
-            for (name, _) in &change.removed {
-                found.entry(name).and_modify(|(_, since)| *since = change.from.max(*since));
-                *rows.entry(name).or_default() += 1;
-            }
-            for (name, _) in &change.added {
-                rows.entry(name).and_modify(|count| *count = count.saturating_sub(1));
-            }
-        }
-        let mut by_plan = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for (name, (from, since)) in found {
-            by_plan.entry(from).or_default().insert(name.into(), since);
-        }
-        by_plan
-    }
-
     /// The prefixes that have become rows since some second, each with the last time that it did.
     pub fn added_since(&self, since: Epoch) -> HashMap<IpNet, Epoch> {
         let mut added = HashMap::new();
@@ -179,9 +154,10 @@ impl Tenure {
 #[cfg(test)]
 mod tests {
     use floodwall_model::{Action, Limits, Policy, Row, Time};
+    use floodwall_wire::link::Undated;
 
     use super::*;
-    use crate::plans::Queue;
+    use crate::dating::Cause;
     use crate::state::State;
 
     /// Each customer has so many rows.
@@ -205,7 +181,8 @@ mod tests {
             members: Vec::new(),
             policy: Policy::default(),
         };
-        state.registry.adopt(plan, 0, false, Queue::Always, Time::start_of(at));
+        state.registry.adopt(plan, 0, Cause::Reload, Time::start_of(at));
+        state.registry.date(Undated { version: u64::MAX, from: 0 }, Time::start_of(at));
         state.registry.newest().unwrap().from
     }
 
@@ -234,37 +211,6 @@ mod tests {
         assert_eq!(absences(&state, "acme"), []);
         assert_eq!(absences(&state, "bolt"), [(removed, put_back)]);
         assert_eq!(absences(&state, "cirrus").last(), Some(&(0, removed)));
-    }
-
-    #[test]
-    fn a_state_that_went_by_names_alone_keeps_the_tokens_of_each_names_latest_holder() {
-        let mut state = State::default();
-        let plans: [&[_]; 4] = [
-            &[("acme", 1), ("bolt", 1)],
-            &[("acme", 1)],
-            &[("acme", 2), ("bolt", 2)],
-            &[("acme", 2), ("bolt", 1)],
-        ];
-        let mut starts = Vec::new();
-        for (turn, customers) in (1..).zip(plans) {
-            starts.push(adopt(&mut state, 1000 * turn, customers));
-            for (customer, _) in customers {
-                let name = format!("{customer}{turn}");
-                let token = crate::Token {
-                    digest: name.clone(),
-                    name,
-                    privilege: floodwall_model::Privilege::Viewer,
-                    created_at: Time::start_of(1000 * turn),
-                    created_by: String::new(),
-                    terms: crate::Terms { customer: Some((*customer).into()), ..Default::default() },
-                };
-                state.access.add(token).unwrap();
-            }
-        }
-        let access = state.access.with_names_of(&state.registry);
-        let ended = access.tokens().map(|it| &it.digest).filter(|it| access.token_in_effect(it).is_none());
-        assert_eq!(Vec::from_iter(ended), ["bolt1"]);
-        assert_eq!(["acme", "bolt"].map(|name| access.reused_from(name)), [0, starts[1]]);
     }
 
     #[test]

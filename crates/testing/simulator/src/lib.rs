@@ -12,6 +12,8 @@ mod clients;
 mod cluster;
 mod disturbances;
 mod fault;
+#[cfg(test)]
+mod late_plans;
 mod nemesis;
 #[cfg(test)]
 mod old_folders;

@@ -35,13 +35,13 @@ const START: Epoch = World::START.epoch();
 const SPOOLED: Epoch = 127;
 /// What the router sends to [`QUIET_HOST`] in a second.
 const SECOND: Count = Count { records: 40, packets: 4000, bytes: 400_000 };
-const QUIET_HOST: [u8; 4] = [10, 0, 0, 1];
+pub(crate) const QUIET_HOST: [u8; 4] = [10, 0, 0, 1];
 const FLOODED_HOST: [u8; 4] = [10, 0, 0, 7];
 const IN_FORCE: [&str; 2] = ["10.0.0.7/32", "2001:db8::/48"];
 
 type Folders = BTreeMap<NodeName, DiskImage>;
 
-fn plan() -> Plan {
+pub(crate) fn plan() -> Plan {
     let limit = |pps| Limit { pps, bps: u64::MAX };
     let limits =
         Limits { host: limit(100_000), subnet: limit(1 << 30), prefix: limit(1 << 30), ..Limits::NONE };
@@ -62,7 +62,7 @@ fn plan() -> Plan {
     Plan { version: 0, from: 0, customers, shards: 1, members: members.collect(), policy }
 }
 
-fn stopped_cluster() -> Cluster {
+pub(crate) fn stopped_cluster() -> Cluster {
     let script = Script {
         plan: plan(),
         boot: World::START,
@@ -71,22 +71,22 @@ fn stopped_cluster() -> Cluster {
     Cluster::new(World::new(0, Vec::new()), &script.plan)
 }
 
-fn set_running(cluster: &mut Cluster, roles: &[Role], running: bool) {
+pub(crate) fn set_running(cluster: &mut Cluster, roles: &[Role], running: bool) {
     for name in cluster.names(|member| roles.contains(&member.role)) {
         cluster.set_running(&name, running);
     }
 }
 
-fn api(cluster: &Cluster) -> &Api {
+pub(crate) fn api(cluster: &Cluster) -> &Api {
     cluster.api("controller-0").unwrap()
 }
 
-async fn sleep_until(cluster: &Cluster, at: Time) {
+pub(crate) async fn sleep_until(cluster: &Cluster, at: Time) {
     sleep(Duration::from_millis(at.ms_since(cluster.world.now()).max(0) as u64)).await;
 }
 
 /// Plays a NetFlow v9 router for some seconds. It sends its templates and its rate of 1:100 only before second 10.
-async fn export(cluster: &Cluster, seconds: std::ops::Range<Epoch>, host: [u8; 4], packets: u32) {
+pub(crate) async fn export(cluster: &Cluster, seconds: std::ops::Range<Epoch>, host: [u8; 4], packets: u32) {
     const TEMPLATE: [u16; 16] = [0, 32, 256, 6, 12, 4, 4, 4, 2, 4, 1, 4, 22, 4, 21, 4];
     const OPTIONS: [u16; 16] = [1, 20, 257, 4, 4, 1, 4, 34, 4, 0, 257, 12, 0, 0, 0, 100];
     for ms in (seconds.start * 1000..seconds.end * 1000).step_by(20) {
@@ -219,7 +219,7 @@ fn kept(version: &Path) -> Folders {
     plan().members.iter().map(|member| (member.name.clone(), folder(&member.name))).collect()
 }
 
-fn simulate<T>(future: impl Future<Output = T>) -> T {
+pub(crate) fn simulate<T>(future: impl Future<Output = T>) -> T {
     floodwall_fakes::seeded_runtime(0).start_paused(true).build().unwrap().block_on(future)
 }
 

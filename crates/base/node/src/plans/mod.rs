@@ -4,6 +4,7 @@
 //! offer its digest, a node fetches it compressed from one of them, and both encode and decode it away from
 //! their event loops.
 
+mod awaited;
 mod cache;
 mod fetcher;
 mod missed;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 use floodwall_model::{Member, Plan, Plans, Time};
 use floodwall_wire::link::PlanId;
 
+pub use awaited::AwaitedPlans;
 pub(crate) use fetcher::Fetcher;
 pub(crate) use missed::Missed;
 pub(crate) use publisher::Publisher;

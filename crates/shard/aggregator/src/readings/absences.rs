@@ -102,7 +102,7 @@ fn absences(lack: Lack, epoch: Epoch, sources: &Sources) -> Vec<Absence> {
         is_counted: false,
     };
     match lack {
-        Lack::Alone => Vec::new(),
+        Lack::Alone | Lack::UndatedPlan => Vec::new(),
         Lack::Gap(id, Gap { exporter, reason, part, .. }) => {
             let meant =
                 streams.awaited(id).iter().filter(|it| it.exporter.zip(exporter).is_none_or(|(a, b)| a == b));

@@ -80,7 +80,7 @@ impl Replica {
             self.detector.has_heard(*id, epoch) == Some(true) && self.detector.is_described_by(target, *id)
         };
         let is_harmless = |lack: Lack| match lack {
-            Lack::Alone => true,
+            Lack::Alone | Lack::UndatedPlan => true,
             Lack::Unclosed(id, Unclosed::Waiting) => {
                 self.streams.awaited(id).iter().all(|it| it.from > epoch || it.lag <= PROMPT_SECONDS)
             }

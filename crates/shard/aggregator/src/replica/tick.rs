@@ -92,6 +92,7 @@ impl Replica {
                 now: now.instant,
                 plan,
                 collectors: &self.collectors[&plan],
+                is_plan_in_doubt: self.awaited_plans.holds(*epoch),
                 streams: &self.streams,
                 arbiter: &self.arbiter,
                 sibling_heard_at: self.siblings.heard_at(),

@@ -27,7 +27,7 @@ pub(in crate::routes) async fn uncounted(
         return Ok(Vec::new());
     }
     let (newest, tenure) =
-        api.controller.registry(|registry| (registry.newest().cloned(), registry.tenure().clone()));
+        api.controller.registry(|registry| (registry.dated().cloned(), registry.tenure().clone()));
     let (lost, idle) = idle.split_at(idle.partition_point(|minute| *minute < tenure.began()));
     let (earlier, noted) = idle.split_at(idle.partition_point(|minute| *minute < tenure.known_from()));
     let mut found = [lost.into(), by_old_files(api, subject.clone(), earlier.into(), busy).await?].concat();
@@ -67,7 +67,7 @@ async fn by_old_files(
     }
     let (newest, starts, texts): (_, Vec<_>, Vec<_>) = api.controller.registry(|registry| {
         let (starts, texts) = registry.revisions().map(|it| (it.at.epoch(), it.texts.clone())).unzip();
-        (registry.newest().cloned(), starts, texts)
+        (registry.dated().cloned(), starts, texts)
     });
     let is_held_now = newest.is_some_and(|plan| holds(&plan, &subject));
     // Most histories need no old files, and then do not wait behind a reload.
