@@ -8,44 +8,26 @@ import shutil
 import sys
 import time
 
-from load_rig import Traffic, record
-from namesake_rig import (
-    ROWS,
-    VICTIM,
-    give_the_name_away,
-    restore_keeping_attacks,
-    verdict,
-)
-from ops_rig import Cluster, NotJudged, judge, until
+import namesake_rig as rig
+from ops_rig import Cluster, judge
 
 
-def main():
-    with Cluster(ROWS, program=shutil.which("floodwall-0.6.0")) as cluster:
-        traffic, controllers = Traffic(cluster, "198.18.9.1"), cluster.role("controller")
-        time.sleep(7)
+def main() -> tuple[bool, str]:
+    with Cluster(rig.ROWS, program=shutil.which("floodwall-0.6.0")) as cluster:
+        traffic = rig.start_traffic(cluster)
         cluster.back_up("controller-0")
-        give_the_name_away(cluster)
-        traffic.play("flood", [record(VICTIM)] * 6)
-        if not until(cluster.filters, 20):
-            raise NotJudged("the flood got no rule")
-        time.sleep(3)
-        traffic.end("flood")
-        time.sleep(3)
-        cluster.must("rules", "withdraw", VICTIM)
-        time.sleep(4)
-        cluster.stop(*controllers)
-        restore_keeping_attacks(cluster, "controller-0")
-        cluster.declare_restore("--from", "controller-0")
-        cluster.start(*controllers)
-        cluster.wait_ready()
-        cluster.must("plan", "pull")
+        rig.give_the_name_away(cluster)
+        rig.attack_the_namesake(cluster, traffic)
+        cluster.stop(*cluster.role("controller"))
+        rig.put_back(cluster, "controller-0")
+        rig.declare_and_start(cluster)
         time.sleep(4)
         cluster.stop_all()
         cluster.program = os.path.abspath(sys.argv[1])
         cluster.learn()
         cluster.start(*cluster.nodes)
         cluster.wait_ready()
-        return verdict(cluster)
+        return rig.verdict(cluster)
 
 
 judge(main)

@@ -6,27 +6,20 @@ Right: a token for the first acme shows nothing of the second one. With --contro
 
 import time
 
-from load_rig import Traffic, record
-from namesake_rig import (
-    ROWS,
-    VICTIM,
-    give_the_name_away,
-    restore_keeping_attacks,
-    verdict,
-)
+import namesake_rig as rig
+from load_rig import record
 from ops_rig import Cluster, judge
 
 
-def main():
-    with Cluster(ROWS) as cluster:
-        traffic, controllers = Traffic(cluster, "198.18.9.1"), cluster.role("controller")
-        time.sleep(6)
+def main() -> tuple[bool, str]:
+    with Cluster(rig.ROWS) as cluster:
+        traffic, controllers = rig.start_traffic(cluster), cluster.role("controller")
         cluster.back_up("controller-0")
-        minute = give_the_name_away(cluster)
-        traffic.play("usual", [record(VICTIM)])
+        minute = rig.give_the_name_away(cluster)
+        traffic.play("usual", [record(rig.VICTIM)])
         time.sleep(20)
         cluster.stop(*controllers)
-        restore_keeping_attacks(cluster, "controller-0")
+        rig.put_back(cluster, "controller-0")
         cluster.must("restore", "--from", "controller-0")
         cluster.learn()
         others = list(cluster.processes)
@@ -37,7 +30,7 @@ def main():
         cluster.start(*others)
         cluster.wait_ready()
         cluster.must("plan", "pull")
-        return verdict(cluster, range(minute, int(time.time()), 60))
+        return rig.verdict(cluster, range(minute, int(time.time()), 60))
 
 
 judge(main)

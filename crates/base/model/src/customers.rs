@@ -1,14 +1,14 @@
 //! Who owns an address.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Escalation, Level, Limit, Limits, List, Place, Ranges, Recount};
+use crate::{Action, CustomerIds, Escalation, Level, Limit, Limits, List, Place, Ranges, Recount};
 
 /// A row's position in one version of the customer file, sorted by prefix.
 pub type RowId = u32;
@@ -101,6 +101,9 @@ pub struct Customers {
     pub(crate) places: Vec<Place>,
     pub(crate) recounts: Arc<Vec<Recount>>,
     pub(crate) eras: Arc<Vec<crate::Era>>,
+    pub(crate) ids: Arc<CustomerIds>,
+    /// The customers for which the file has defaults and no prefix. It is no part of a plan, and is not stored.
+    pub rowless: BTreeSet<String>,
     /// By the target, and the digest of the never-block list.
     interiors: Arc<Mutex<HashMap<(IpNet, u64), Interior>>>,
 }
@@ -169,6 +172,12 @@ impl Customers {
         self.covering(network).is_some() || self.inside(network).next().is_some()
     }
 
+    /// The names that have rows.
+    pub fn names(&self) -> BTreeSet<&str> {
+        let runs = self.rows.chunk_by(|one, next| one.customer == next.customer);
+        runs.map(|run| &*run[0].customer).collect()
+    }
+
     pub fn has_customer(&self, name: &str) -> bool {
         self.rows.iter().any(|row| row.customer == name)
     }
@@ -181,22 +190,30 @@ struct Stored<'a> {
     places: Cow<'a, [Place]>,
     recounts: Arc<Vec<Recount>>,
     eras: Arc<Vec<crate::Era>>,
+    #[serde(default)]
+    ids: Arc<CustomerIds>,
 }
 
 impl Serialize for Customers {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (rows, places) = (Cow::from(&self.rows), Cow::from(&self.places));
-        Stored { rows, places, recounts: self.recounts.clone(), eras: self.eras.clone() }
-            .serialize(serializer)
+        Stored {
+            rows,
+            places,
+            recounts: self.recounts.clone(),
+            eras: self.eras.clone(),
+            ids: self.ids.clone(),
+        }
+        .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Customers {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Stored { rows, places, recounts, eras } = Stored::deserialize(deserializer)?;
+        let Stored { rows, places, recounts, eras, ids } = Stored::deserialize(deserializer)?;
         let mut places = places.into_owned();
         places.sort_by_key(Place::row);
-        Ok(Self { places, recounts, eras, ..rows.into_owned().into() })
+        Ok(Self { places, recounts, eras, ids, ..rows.into_owned().into() })
     }
 }
 
@@ -227,6 +244,8 @@ impl From<Vec<Row>> for Customers {
             places: Vec::new(),
             recounts: Arc::default(),
             eras: Arc::default(),
+            ids: Arc::default(),
+            rowless: BTreeSet::new(),
             interiors: Arc::default(),
         }
     }

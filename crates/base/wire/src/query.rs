@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::ops::Range;
 
-use floodwall_model::{BySubject, Count, Epoch, Missing, RowsPrint, Shape, ShardId, Time, Volume};
+use floodwall_model::{
+    BySubject, Count, CustomerId, Epoch, Missing, RowsPrint, Shape, ShardId, Time, Volume,
+};
 use floodwall_sketch::{Findings, Question};
 use ipnet::IpNet;
 use rangemap::RangeSet;
@@ -223,6 +225,7 @@ impl Standing {
             shards,
             routing,
             precision_ms,
+            owner: None,
             findings: findings.into(),
         }
     }
@@ -244,6 +247,8 @@ pub struct Part {
     pub routing: Routing,
     /// Windows only: as in [`Standing`].
     pub precision_ms: Option<u16>,
+    /// Minutes only: whose the traffic is, if the question is about one customer's name and that has any.
+    pub owner: Option<CustomerId>,
     pub findings: Box<Findings>,
 }
 
@@ -257,6 +262,8 @@ pub struct Point {
     pub routing: Routing,
     /// The rows that the customer file had in it. Empty if an earlier release saved it.
     pub rows: Vec<RowsPrint>,
+    /// As in [`Part`].
+    pub owner: Option<CustomerId>,
     /// In the order of `Protocol::ALL`.
     pub by_protocol: [Count; 6],
     pub precision: Precision,

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use floodwall_model::{Class, Epoch, NodeName, RuleId, Time, Volume};
+use floodwall_model::{Class, CustomerId, Epoch, NodeName, RuleId, Time, Volume};
 use floodwall_rules::{Attack, Rule};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,8 @@ pub struct Head {
     pub id: RuleId,
     pub target: IpNet,
     pub customer: String,
+    #[serde(default)]
+    pub customer_id: CustomerId,
     pub began_at: Time,
     pub ended_at: Option<Time>,
     /// As in [`Attack`].
@@ -52,6 +54,7 @@ impl Head {
             id,
             target,
             customer,
+            customer_id: attack.customer_id,
             began_at,
             ended_at,
             postponed_ms,

@@ -41,7 +41,7 @@ impl Head {
     pub fn is_within(&self, held: &Holding) -> bool {
         self.first_second() >= held.since
             && self.ended_at.is_none_or(|at| at.epoch() >= held.since)
-            && !held.has_forgotten(self.began_at.epoch(), self.last_known().epoch())
+            && held.owns_attack(self.customer_id, self.began_at.epoch(), self.last_known().epoch())
     }
 }
 

@@ -18,7 +18,8 @@ fn a_search_for_a_names_holder_finds_nothing_that_only_a_lost_history_knew() {
     controller.add("r2", START + 100..START + 150);
     controller.add("r3", START + 200..START + 300);
     let found = |from, to| {
-        let held = floodwall_controller::Holding { since: 0, forgotten: vec![(START + from, START + to)] };
+        let (holder, forgotten) = (Some(Default::default()), vec![(START + from, START + to)]);
+        let held = floodwall_controller::Holding { holder, forgotten, ..Default::default() };
         controller.ids(Search { held, ..Search::default() })
     };
     assert_eq!(found(90, 210), ["r3", "r1"], "one that outlasts the restore is shown");

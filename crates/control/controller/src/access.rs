@@ -53,6 +53,11 @@ impl Token {
         self.terms.expires_at.is_some_and(|end| end <= now)
     }
 
+    /// Whether it, or one of its groups, is for one of some customers.
+    pub fn depends_on(&self, is_meant: impl Fn(&str) -> bool) -> bool {
+        self.without(is_meant).as_ref() != Some(self)
+    }
+
     /// What is left of it once some names have gone to new customers.
     fn without(&self, is_gone: impl Fn(&str) -> bool) -> Option<Self> {
         let mut left = self.clone();
@@ -122,8 +127,6 @@ pub struct Access {
 /// knows as much of it as its own log still showed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Namesakes {
-    /// The customers' names that may have been somebody else's, each with the second from which it has not.
-    reused_from: BTreeMap<String, Epoch>,
     /// When an earlier release last gave each name to a new customer, without ending the former one's tokens.
     given_at: BTreeMap<String, Time>,
 }
@@ -188,7 +191,10 @@ impl Access {
     }
 
     /// Ends whatever was granted under names that now go to new customers.
-    pub(crate) fn give_names(&mut self, names: BTreeMap<String, Epoch>, at: Time) {
+    pub(crate) fn give_names(&mut self, names: &BTreeMap<String, Epoch>, at: Time) {
+        if names.is_empty() {
+            return;
+        }
         for (digest, token) in std::mem::take(&mut self.tokens) {
             let left = token.without(|name| names.contains_key(name));
             if left.as_ref() != Some(&token) {
@@ -204,18 +210,6 @@ impl Access {
                 None => _ = self.revoked.insert(digest),
             }
         }
-        self.note_reuse(names);
-    }
-
-    fn note_reuse(&mut self, names: BTreeMap<String, Epoch>) {
-        for (name, since) in names.into_iter().filter(|(_, since)| *since > 0) {
-            Arc::make_mut(&mut self.namesakes).reused_from.insert(name, since);
-        }
-    }
-
-    /// Before this second, a name may have been another customer's.
-    pub fn reused_from(&self, customer: &str) -> Epoch {
-        self.namesakes.reused_from.get(customer).copied().unwrap_or(0)
     }
 
     /// Whether these are the first tokens of the folder, or a renewal of those that are listed.

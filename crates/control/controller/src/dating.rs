@@ -4,6 +4,7 @@
 //! windows under the plan before. So a plan is committed with no date, and every controller tells the replicas of it. Once
 //! they have promised to wait for it, the leader commits a date. If that comes late, the windows since are partial.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,11 +45,17 @@ pub(crate) enum Cause {
 pub(crate) struct Waiting {
     pub(crate) plan: Arc<Plan>,
     pub(crate) cause: Cause,
+    /// The customers that had no prefix before it, and have not left.
+    pub(crate) rested: BTreeSet<String>,
 }
 
 impl Waiting {
     pub(crate) fn new(plan: Plan, cause: Cause, at: Time) -> Self {
-        Self { plan: Plan { from: earliest(&plan, cause, at), ..plan }.into(), cause }
+        Self {
+            plan: Plan { from: earliest(&plan, cause, at), ..plan }.into(),
+            cause,
+            rested: BTreeSet::new(),
+        }
     }
 
     pub(crate) fn undated(&self) -> Undated {

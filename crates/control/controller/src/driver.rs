@@ -63,7 +63,7 @@ pub(crate) async fn run(
     let mut report = std::pin::pin!(startup::report(&handle, base, texts).fuse());
     let mut nodes_ahead = std::pin::pin!(restore::watch_for_nodes_ahead(&handle));
     let mut dating = Box::pin(dating::date_plans(&handle));
-    let mut stamping = Box::pin(restore::keep_state_dated(&handle));
+    let mut confirming = Box::pin(restore::confirm_upgrade(&handle));
     let mut handovers = Box::pin(drains::keep_lead_away(&handle));
     let mut dismissals = std::pin::pin!(strangers::dismiss(&handle).fuse());
     loop {
@@ -75,7 +75,7 @@ pub(crate) async fn run(
             has_new_files = &mut report => driver.handle_started(has_new_files),
             never = &mut nodes_ahead => match never {},
             never = &mut dating => match never {},
-            never = &mut stamping => match never {},
+            never = &mut confirming => match never {},
             never = &mut handovers => match never {},
             () = &mut dismissals => false,
             Ok(()) = driver.state.changed() => driver.handle_state(),

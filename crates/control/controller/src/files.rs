@@ -1,5 +1,7 @@
 //! Configuration and customer files on their way to the cluster, from a reload or from a controller's start.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use floodwall_model::Plan;
 use serde::{Deserialize, Serialize};
@@ -111,15 +113,19 @@ pub struct Draft {
     pub base: Base,
     pub route: Route,
     pub(crate) texts: Option<PackedTexts>,
+    /// The customers that have defaults and no prefix.
+    pub(crate) rowless: BTreeSet<String>,
 }
 
 impl Draft {
     /// Encodes the plan, which takes a while for a large one.
     pub fn new(Files { plan, base, texts }: Files, route: Route) -> Self {
-        let plan = Plan { version: 0, from: 0, ..plan };
+        let mut plan = Plan { version: 0, from: 0, ..plan };
+        let rowless = std::mem::take(&mut plan.customers.rowless);
+        plan.customers.set_ids(Default::default());
         let meaning = xxh3_64(&postcard::to_stdvec(&plan).expect("every plan has a postcard form"));
         let digest = texts.as_ref().map_or(meaning, PackedTexts::digest);
-        Self { plan, meaning, digest, base, route, texts }
+        Self { plan, meaning, digest, base, route, rowless, texts }
     }
 
     pub fn meaning(&self) -> u64 {

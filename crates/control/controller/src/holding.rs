@@ -1,30 +1,129 @@
-//! When a customer's name is known to have been its present holder's.
+//! Which customer has each name, and so what a token for that name may be shown.
+//!
+//! Minutes and attack records carry their customers' ids. Those of a release without ids carry only names, and go by time:
+//! from when a name was its holder's, less the times that restores have forgotten.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
-use floodwall_model::Epoch;
+use floodwall_model::{CustomerId, Epoch, Plan, Time};
 use serde::{Deserialize, Serialize};
 
-/// The default is all time.
+/// The default is a customer from before there were ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Holder {
+    id: CustomerId,
+    /// What has an [inherited](CustomerId::INHERITED) id is not its own from this second on.
+    inherits_before: Epoch,
+}
+
+impl Default for Holder {
+    fn default() -> Self {
+        Self { id: CustomerId::INHERITED, inherits_before: Epoch::MAX }
+    }
+}
+
+/// The replicated record.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Holders {
+    /// The latest holder of each name, also if it has left. Inherited ones have no entry.
+    #[serde(default)]
+    by_name: Arc<BTreeMap<String, Holder>>,
+    /// The names that may have been somebody else's, each with the second from which it has not.
+    reused_from: Arc<BTreeMap<String, Epoch>>,
+    /// The customers that have lost their last prefix, and are still in the file by their defaults.
+    #[serde(default)]
+    resting: BTreeSet<String>,
+    /// As in [`Holding`].
+    forgotten: Vec<(Epoch, Epoch)>,
+    /// The second after an earlier release's last change, until the replicas have shown that it really was the last.
+    pub(crate) unconfirmed_from: Option<Epoch>,
+}
+
+impl Holders {
+    /// Notes a new revision's customers that have no prefix. Returns those that had none in the one before, and so go on.
+    pub(crate) fn rest(&mut self, mut rowless: BTreeSet<String>, before: Option<&Plan>) -> BTreeSet<String> {
+        let had_rows =
+            before.filter(|_| !rowless.is_empty()).map(|it| it.customers.names()).unwrap_or_default();
+        rowless.retain(|name| had_rows.contains(&**name) || self.resting.contains(name));
+        std::mem::replace(&mut self.resting, rowless)
+    }
+
+    pub(crate) fn resting(&self) -> &BTreeSet<String> {
+        &self.resting
+    }
+
+    /// Gives names to new customers, each of which has had its name from that second, and gives the plan its ids.
+    pub(crate) fn give(&mut self, names: &BTreeMap<String, Epoch>, plan: &mut Plan, at: Time) {
+        for (name, since) in names {
+            let holder = Holder { id: CustomerId::new(name, plan.version, at), inherits_before: Epoch::MIN };
+            Arc::make_mut(&mut self.by_name).insert(name.clone(), holder);
+            if *since > 0 {
+                Arc::make_mut(&mut self.reused_from).insert(name.clone(), *since);
+            }
+        }
+        let present = plan.customers.names().into_iter();
+        let ids = present.filter_map(|name| Some((name.into(), self.by_name.get(name)?.id))).collect();
+        plan.customers.set_ids(ids);
+    }
+
+    /// Gives a restored plan its ids. If the backup may be from before an upgrade, other customers may have inherited its
+    /// names since. So its own get ids, and keep only what is older than the backup.
+    pub(crate) fn restore(&mut self, plan: &mut Plan, at: Time) {
+        if let Some(inherits_before) = self.unconfirmed_from.take() {
+            self.forgotten.push((inherits_before, at.epoch()));
+            for name in plan.customers.names() {
+                let holder = Holder { id: CustomerId::new(name, plan.version, at), inherits_before };
+                Arc::make_mut(&mut self.by_name).entry(name.into()).or_insert(holder);
+            }
+        }
+        self.give(&BTreeMap::new(), plan, at);
+    }
+
+    pub(crate) fn holding_of(&self, name: &str) -> Holding {
+        Holding {
+            holder: Some(self.by_name.get(name).copied().unwrap_or_default()),
+            since: self.reused_from.get(name).copied().unwrap_or(0),
+            restored_in: 0,
+            forgotten: self.forgotten.clone(),
+        }
+    }
+}
+
+/// What belongs to the latest holder of a name. The default is everything.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Holding {
+    pub holder: Option<Holder>,
     /// Before this second, the name may have been somebody else's.
     pub since: Epoch,
-    /// So it may from the second after each backup's last change to that of its restore, whose changes are lost.
+    /// The second of the last restore. Windows have no ids, and earlier ones may have been counted under a lost plan.
+    pub restored_in: Epoch,
+    /// The times of which nothing says who had each name: from the second after a backup's last change to that of its
+    /// restore, where the backup was made by a release without ids.
     pub forgotten: Vec<(Epoch, Epoch)>,
 }
 
 impl Holding {
-    /// Whether it has the window or the minute that starts in this second.
-    pub fn has_period(&self, start: Epoch) -> bool {
-        let overlaps = |&(from, to): &(Epoch, Epoch)| (from - from.rem_euclid(60)..to).contains(&start);
-        start >= self.since && !self.forgotten.iter().any(overlaps)
+    pub fn has_window(&self, epoch: Epoch) -> bool {
+        epoch >= self.since.max(self.restored_in)
     }
 
-    /// Whether what lasted from one second to another lies wholly in a forgotten time. Anything else was known to the
-    /// backup, or has been since the restore.
-    pub fn has_forgotten(&self, first: Epoch, last: Epoch) -> bool {
-        self.forgotten.iter().any(|&(from, to)| from <= first && last <= to)
+    /// Whether it has the minute that starts in this second, whose traffic under its name has these ids.
+    pub fn has_minute(&self, start: Epoch, owners: &BTreeSet<CustomerId>) -> bool {
+        let seconds = start..start.saturating_add(60);
+        let is_inherited = |it: Holder| seconds.end <= it.inherits_before && !self.has_gap_in(&seconds);
+        start >= self.since && owners.iter().all(|id| self.owns(*id, is_inherited))
+    }
+
+    /// An attack that lasted beyond a forgotten time was known to the backup, or has been since the restore.
+    pub fn owns_attack(&self, id: CustomerId, first: Epoch, last: Epoch) -> bool {
+        let is_forgotten = self.forgotten.iter().any(|&(from, to)| from <= first && last <= to);
+        self.owns(id, |it| first < it.inherits_before && !is_forgotten)
+    }
+
+    fn owns(&self, id: CustomerId, is_inherited: impl Fn(Holder) -> bool) -> bool {
+        self.holder.is_none_or(|it| if id == CustomerId::INHERITED { is_inherited(it) } else { id == it.id })
     }
 
     /// Whether any of these seconds is forgotten.
@@ -32,3 +131,6 @@ impl Holding {
         self.forgotten.iter().any(|&(from, to)| from < seconds.end && seconds.start < to)
     }
 }
+
+#[cfg(test)]
+mod tests;

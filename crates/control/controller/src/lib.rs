@@ -48,7 +48,7 @@ pub use balancing::keep_balanced;
 pub use drains::{Drain, Drains};
 pub use files::{Base, Draft, Files, PackedTexts, Route};
 pub use handle::{Error, Handle};
-pub use holding::Holding;
+pub use holding::{Holder, Holding};
 pub use peers::Peers;
 pub use plans::{Registry, Rejection, Reloaded, Revision};
 pub use shards::Shards;

@@ -82,11 +82,16 @@ impl Handle {
         })
     }
 
-    /// When a name has been no other customer's than its latest.
+    /// What belongs to the latest holder of a name.
     pub fn holding_of(&self, customer: &str) -> Holding {
-        let state = self.0.state.borrow();
-        let since = state.access.reused_from(customer).max(state.registry.tenure().began());
-        Holding { since, forgotten: state.forgotten.clone() }
+        let restored_in = self.restored_at().map_or(0, |at| at.epoch());
+        let (held, began) = self.registry(|it| (it.holders.holding_of(customer), it.tenure().began()));
+        Holding { since: held.since.max(began), restored_in, ..held }
+    }
+
+    /// Before this second, a name may have been another customer's.
+    pub fn reused_from(&self, customer: &str) -> floodwall_model::Epoch {
+        self.registry(|it| it.holders.holding_of(customer).since)
     }
 
     pub async fn add_token(&self, deed: Deed, token: Token) -> Result<(), Error> {

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::dating::{Cause, Waiting};
 use crate::files::{Base, Draft, PackedTexts, Route};
+use crate::holding::Holders;
 use crate::tenure::Tenure;
 
 /// A plan is kept while a window this recent was counted under it.
@@ -113,6 +114,7 @@ pub struct Registry {
     /// The plans that follow `plans` and have no date yet, oldest first.
     #[serde(default)]
     pub(crate) waiting: Vec<Waiting>,
+    pub(crate) holders: Holders,
 }
 
 impl Registry {
@@ -338,9 +340,10 @@ impl Registry {
     /// Makes the newest plan the first of a new lineage, under a number that no earlier one has used.
     pub(crate) fn begin_lineage(&mut self, at: Time) {
         let (version, revision) = (Lineage::first_number(self.version(), at), self.revision().cloned());
-        self.date(Undated { version, from: Epoch::MIN }, at);
         let Some(plans) = &mut self.plans else { return };
-        *plans = Plans::new(Arc::new(plans.newest().restored(version, at.epoch())));
+        let mut plan = plans.newest().restored(version, at.epoch());
+        self.holders.restore(&mut plan, at);
+        *plans = Plans::new(plan.into());
         self.edits.clear();
         if let Some(files) = revision {
             self.record(Revision { version, at, by: String::new(), route: Route::Restored, ..files });
@@ -356,7 +359,9 @@ impl Registry {
     /// Makes the files the newest revision, and their plan the newest if it is another.
     fn revise(&mut self, draft: Draft, by: &str, at: Time) {
         let version = self.version() + u64::from(!self.has(&draft));
-        let Draft { plan, meaning, digest, route, texts, .. } = draft;
+        let Draft { plan, meaning, digest, route, texts, rowless, .. } = draft;
+        let before = self.newest().cloned();
+        let rested = self.holders.rest(rowless, before.as_deref());
         let rows = plan.customers.rows().len();
         if !self.holds(meaning) {
             let staying: BTreeSet<_> = plan.members.iter().map(|member| &member.name).collect();
@@ -366,6 +371,9 @@ impl Registry {
             self.retired.extend(leaving);
             self.retired.retain(|name, _| !staying.contains(name));
             self.adopt(plan, meaning, if route == Route::Start { Cause::Start } else { Cause::Reload }, at);
+            if let Some(waiting) = self.waiting.last_mut() {
+                waiting.rested = rested;
+            }
         }
         self.edits.clear();
         self.record(Revision { version, digest, at, by: by.into(), route, rows, texts });
@@ -397,22 +405,53 @@ impl Registry {
             plan.inherit_places(before);
             self.waiting.push(Waiting::new(plan, cause, at));
         } else {
+            let names = plan.customers.names().into_iter().map(|name| (name.into(), 0)).collect();
+            self.holders.give(&names, &mut plan, at);
             self.plans = Some(Plans::new(Arc::new(Plan { from: at.epoch(), ..plan })));
             self.tenure.begin(at.epoch());
         }
     }
 
     /// Dates the last waiting plan up to a version, no sooner than the replicas have promised. Earlier ones give way to it.
-    pub(crate) fn date(&mut self, promised: Undated, at: Time) {
+    ///
+    /// Returns the names that it gives to new customers, each with the second from which it has been nobody else's. That is
+    /// never before the last restore, which forgot who had them.
+    pub(crate) fn date(
+        &mut self,
+        promised: Undated,
+        restored_in: Epoch,
+        at: Time,
+    ) -> BTreeMap<String, Epoch> {
         let count = self.waiting.partition_point(|it| it.plan.version <= promised.version);
-        let (Some(plans), Some(last)) = (&mut self.plans, self.waiting.drain(..count).next_back()) else {
-            return;
-        };
+        let mut batch = Vec::from_iter(self.waiting.drain(..count));
+        let (Some(plans), Some(last)) = (&mut self.plans, batch.pop()) else { return BTreeMap::new() };
         let before = plans.newest().clone();
         let from = last.date(promised.from, before.from, at);
-        plans.push(Arc::new(Plan { from, ..Arc::unwrap_or_clone(last.plan) }.following(&before)));
+        let mut plan = Plan { from, ..Arc::unwrap_or_clone(last.plan) }.following(&before);
+        self.tenure.note(&before, &plan);
+        let mut names = self.tenure.newcomers(&before, &plan);
+        names.retain(|name, _| {
+            let has_rows = |it: &&Waiting| it.plan.customers.has_customer(name);
+            !batch.iter().find(has_rows).map_or(&last.rested, |it| &it.rested).contains(name)
+        });
+        names.values_mut().for_each(|since| *since = restored_in.max(*since));
+        self.holders.give(&names, &mut plan, at);
+        plans.push(plan.into());
         plans.forget_before(at.epoch() - KEEP_SECONDS);
-        self.tenure.note(&before, plans.newest());
+        names
+    }
+
+    /// The customers that these files would part from their names, now or when a name is next used.
+    pub fn ended_by(&self, draft: &Draft) -> BTreeSet<String> {
+        let Some(before) = self.newest() else { return BTreeSet::new() };
+        let (resting, after) = (self.holders.resting(), draft.plan.customers.names());
+        let present = before.customers.names().into_iter().chain(resting.iter().map(String::as_str));
+        let renewed = crate::tenure::newcomers_between(before, &draft.plan);
+        let ends = |name: &&str| match after.contains(name) {
+            true => renewed.contains(*name) && !resting.contains(*name),
+            false => !draft.rowless.contains(*name),
+        };
+        present.filter(ends).map(String::from).collect()
     }
 
     /// How many of the waiting plans come from edited files.

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use floodwall_consensus::{Trouble, Unavailable};
-use floodwall_model::{NodeName, Role, Time};
+use floodwall_model::{Member, NodeName, Role, Time};
 use tokio::time::sleep;
 
 use crate::state::{Change, Proposal};
@@ -16,7 +16,6 @@ use crate::{Error, Handle};
 
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-const DATE_EVERY: Duration = Duration::from_secs(3600);
 
 impl Handle {
     /// The connected nodes that have seen changes which the controllers lack.
@@ -101,12 +100,18 @@ pub(crate) async fn catch_up(handle: &Handle) {
     }
 }
 
-/// Commits an empty change now and then. A quiet cluster's backup would otherwise seem to be as old as its last attack,
-/// and its restore would hide all that time from the customers.
-pub(crate) async fn keep_state_dated(handle: &Handle) -> Infallible {
+/// After an upgrade, commits that the earlier release's state was its last, once most of a shard's replicas bear that out.
+pub(crate) async fn confirm_upgrade(handle: &Handle) -> Infallible {
+    let mut state = handle.0.state.clone();
     loop {
-        sleep(DATE_EVERY).await;
-        drop(handle.propose(Change::Rules(Vec::new())).await);
+        drop(state.wait_for(|it| it.registry.holders.unconfirmed_from.is_some()).await);
+        sleep(LOOK_EVERY).await;
+        let has_plan =
+            |it: &&Member| handle.0.roster.get(&it.name).is_some_and(|it| it.up && it.plan.is_some());
+        let is_heard = handle.0.configured.replicas(0).filter(has_plan).nth(1).is_some();
+        if is_heard && handle.barrier().await.is_ok() && handle.nodes_ahead().is_empty() {
+            drop(handle.propose(Change::ConfirmUpgrade).await);
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use floodwall_consensus::Machine;
-use floodwall_model::{Epoch, Lineage, NodeName, Place, Plan, Plans, Role, Time};
+use floodwall_model::{Epoch, Lineage, NodeName, Place, Plans, Role, Time};
 use floodwall_rules::{Command, Ledger, Origin, Refusal, Rule};
 use floodwall_wire::link::{FolderTokens, Seen, Undated};
 use floodwall_wire::rules::Reached;
@@ -39,6 +39,8 @@ pub(crate) enum Change {
     Tokens(NodeName, FolderTokens),
     /// Dates a waiting plan. The replicas complete no window without it from that second on.
     Date(Undated),
+    /// The replicas have seen no change that the state of an earlier release lacked, so that was no old backup.
+    ConfirmUpgrade,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -75,10 +77,6 @@ pub struct State {
     pub(crate) restored_at: Option<Time>,
     pub(crate) drains: Drains,
     repeats: Repeats,
-    /// The second of the latest change. No name changed hands before it, except as this state says.
-    known_through: Epoch,
-    /// As in [`crate::Holding`].
-    pub(crate) forgotten: Vec<(Epoch, Epoch)>,
 }
 
 impl Machine for State {
@@ -88,8 +86,6 @@ impl Machine for State {
     fn apply(&mut self, Proposal { at, change }: Proposal) -> Outcome {
         let (earlier, edits) = (self.registry.dated().cloned(), self.registry.waiting_edits());
         let room = earlier.as_ref().map(|plan| (plan.policy.budget, plan.policy.trusted.len()));
-        // Controllers on a backup can report their start before any node tells them what they lack.
-        let is_start = matches!(change, Change::Started(..) | Change::Tokens(..));
         let mut outcome = Outcome::Nothing;
         match change {
             Change::Rules(commands) => outcome = self.command(&commands, at),
@@ -104,7 +100,8 @@ impl Machine for State {
             Change::MoveRows(version, places) => {
                 outcome = Outcome::Reloaded(self.registry.move_rows(version, places, at));
             }
-            Change::Date(promised) => self.registry.date(promised, at),
+            Change::Date(promised) => self.date(promised, at),
+            Change::ConfirmUpgrade => self.registry.holders.unconfirmed_from = None,
             Change::Begin(lineage, is_backup) => self.begin(lineage, is_backup, at),
             Change::Tokens(controller, tokens) => {
                 if self.access.list(tokens) {
@@ -114,9 +111,6 @@ impl Machine for State {
             }
         }
         let is_new = earlier.is_none() || self.registry.waiting_edits() < edits;
-        if let Some(earlier) = earlier.filter(|_| is_new) {
-            self.give_names(&earlier, at);
-        }
         if let Some(plan) = self.registry.dated().filter(|_| is_new) {
             self.ledger.apply_plan(plan, at);
             if room.is_some_and(|(budget, trusted)| {
@@ -127,9 +121,6 @@ impl Machine for State {
         }
         if let Some(plans) = &self.registry.plans {
             self.ledger.follow_plans(plans, is_new, at);
-        }
-        if !is_start {
-            self.known_through = at.epoch();
         }
         outcome
     }
@@ -162,14 +153,11 @@ impl State {
         }
     }
 
-    /// Parts the newest plan's new customers from any who had their names before.
-    fn give_names(&mut self, earlier: &Plan, at: Time) {
-        let Some(newest) = self.registry.dated() else { return };
-        let mut names = self.registry.tenure.newcomers(earlier, newest);
-        // Minutes and records outlive a restore, which forgets whose they were.
-        names.values_mut().for_each(|since| *since = self.restored_at.map_or(0, Time::epoch).max(*since));
+    /// Dates a plan, and parts its new customers from any who had their names before.
+    fn date(&mut self, promised: Undated, at: Time) {
+        let names = self.registry.date(promised, self.restored_at.map_or(0, Time::epoch), at);
         names.iter().for_each(|(name, since)| self.ledger.give_name(name, *since));
-        self.access.give_names(names, at);
+        self.access.give_names(&names, at);
     }
 
     fn begin_plans(&mut self, at: Time) {
@@ -190,10 +178,10 @@ impl State {
         for token in self.access.revoke_all() {
             self.access.record(Deed::new(&by, "revoke-token", token), at);
         }
+        self.date(Undated { version: u64::MAX, from: Epoch::MIN }, at);
         self.begin_plans(at);
         self.ledger.begin_lineage(lineage, at, self.registry.newest().map(|plan| &**plan));
         self.restored_at = Some(at);
-        self.forgotten.push((self.known_through + 1, at.epoch()));
         // A backup's drains may have been ended since, and would quiet alerts.
         if is_backup {
             for drain in std::mem::take(&mut self.drains).in_force(at) {

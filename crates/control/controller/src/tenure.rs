@@ -56,6 +56,17 @@ impl Change {
     fn between(before: &Plan, after: &Plan) -> Self {
         Self { from: after.from, added: only_in(after, before), removed: only_in(before, after) }
     }
+
+    fn newcomers(&self, after: &Plan) -> BTreeSet<String> {
+        let mut rows = HashMap::<_, usize>::from_iter(self.added.iter().map(|(name, _)| (&**name, 0)));
+        rows_of(after).for_each(|(name, _)| rows.get_mut(name).into_iter().for_each(|count| *count += 1));
+        newcomers(&self.added, &self.removed, |name| rows[name]).into_iter().map(String::from).collect()
+    }
+}
+
+/// The names that would keep none of their addresses from one plan to the other, or had none.
+pub(crate) fn newcomers_between(before: &Plan, after: &Plan) -> BTreeSet<String> {
+    Change::between(before, after).newcomers(after)
 }
 
 impl Tenure {
@@ -88,10 +99,8 @@ impl Tenure {
         }
         // Its change is the last, unless that was too large to keep.
         let change = self.changes.back().cloned().unwrap_or_else(|| Change::between(before, after).into());
-        let mut rows = HashMap::<_, usize>::from_iter(change.added.iter().map(|(name, _)| (&**name, 0)));
-        rows_of(after).for_each(|(name, _)| rows.get_mut(name).into_iter().for_each(|count| *count += 1));
-        let names = newcomers(&change.added, &change.removed, |name| rows[name]).into_iter();
-        let mut found = BTreeMap::from_iter(names.map(|name| (name.to_owned(), self.known_from)));
+        let mut found =
+            BTreeMap::from_iter(change.newcomers(after).into_iter().map(|name| (name, self.known_from)));
         for change in &self.changes {
             for (name, _) in &change.removed {
                 found.get_mut(name).into_iter().for_each(|since| *since = change.from.max(*since));
@@ -182,7 +191,7 @@ mod tests {
             policy: Policy::default(),
         };
         state.registry.adopt(plan, 0, Cause::Reload, Time::start_of(at));
-        state.registry.date(Undated { version: u64::MAX, from: 0 }, Time::start_of(at));
+        state.registry.date(Undated { version: u64::MAX, from: 0 }, 0, Time::start_of(at));
         state.registry.newest().unwrap().from
     }
 

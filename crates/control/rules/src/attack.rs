@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use floodwall_model::{Action, ClassSet, Epoch, Match, Mitigation, Plans, RuleId, Time};
+use floodwall_model::{Action, ClassSet, CustomerId, Epoch, Match, Mitigation, Plans, Row, RuleId, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,8 @@ pub struct Attack {
     pub target: IpNet,
     /// Empty outside customer space.
     pub customer: String,
+    #[serde(default)]
+    pub customer_id: CustomerId,
     pub incident: Option<RuleId>,
     /// Since then its rule has been an operator's, and has matched nothing for a flood.
     pub(crate) only_ordered_since: Option<Time>,
@@ -115,6 +117,7 @@ impl Attack {
             gave_way: false,
             target: rule.target(),
             customer: rule.customer.clone(),
+            customer_id: CustomerId::NOBODY,
             incident: rule.incident.clone(),
             only_ordered_since: None,
             began_at: rule.detected_at,
@@ -225,6 +228,14 @@ impl Attack {
         }
     }
 
+    /// The id that its customer had as it began, or else in the first plan since that gives it the target.
+    pub(crate) fn find_id(&self, plans: &Plans) -> Option<CustomerId> {
+        let is_own = |row: &Row| row.customer == self.customer;
+        let own = || plans.iter().filter(|plan| plan.customers.row_around(self.target).is_some_and(is_own));
+        let plan = own().rfind(|plan| plan.from <= self.proved_in).or_else(|| own().next())?;
+        Some(plan.customers.id_of(&self.customer))
+    }
+
     /// What `next_owners` should be under these plans.
     pub(crate) fn later_owners(&self, plans: &Plans) -> Vec<(Epoch, String)> {
         let later = owners(plans, self.target).filter(|(from, _)| *from > self.proved_in);
@@ -239,7 +250,13 @@ impl Attack {
         let (id, answers) = (format!("{}.{from}", self.rule).into(), Vec::from_iter(answer));
         let counts_from = self.counts_from.max(from);
         let incident = self.incident.clone().filter(|_| self.only_ordered_since.is_none());
-        let rest = Self { proved_in: from, later_flood: None, joined: None, ..self.clone() };
+        let rest = Self {
+            proved_in: from,
+            later_flood: None,
+            joined: None,
+            customer_id: CustomerId::NOBODY,
+            ..self.clone()
+        };
         let next = Self { id, customer, incident, began_at, counts_from, answers, ..rest };
         self.end(began_at.plus_ms(-1));
         next

@@ -15,6 +15,7 @@ use crate::v070::rules::{Ledger, Packed};
 use crate::v070::{controller as old, model};
 
 pub(crate) fn state(mut old: old::State) -> State {
+    let forgotten = forgotten(&old);
     old.ledger.journal.pages.iter_mut().for_each(|page| repack::<_, Event>(&mut page.events));
     old.access.log.pages.iter_mut().for_each(|page| repack::<_, Entry>(&mut page.packed));
     for (.., outcome) in &mut old.repeats.0 {
@@ -25,8 +26,22 @@ pub(crate) fn state(mut old: old::State) -> State {
     if let Some(files) = files.filter(|it| xxh3_64(&encode(it)) == old.registry.meaning) {
         old.registry.meaning = meaning(plan(&files));
     }
+    let registry = &old.registry;
     same(&fields! {
-        registry: &old.registry,
+        registry: fields! {
+            plans: &registry.plans,
+            meaning: registry.meaning,
+            edits: &registry.edits,
+            ignored: &registry.ignored,
+            revisions: &registry.revisions,
+            retired: &registry.retired,
+            tenure: &registry.tenure,
+            holders: fields! {
+                reused_from: &old.access.namesakes.reused_from,
+                forgotten: forgotten,
+                unconfirmed_from: registry.plans.is_some().then_some(old.known_through + 1),
+            },
+        },
         ledger: ledger(&old.ledger),
         access: &old.access,
         lineage: old.lineage,
@@ -34,9 +49,22 @@ pub(crate) fn state(mut old: old::State) -> State {
         restored_at: old.restored_at,
         drains: &old.drains,
         repeats: &old.repeats,
-        known_through: old.known_through,
-        forgotten: &old.forgotten,
     })
+}
+
+/// The releases before 0.7.0 did not note how old a restore's backup was, but it had the audit line before the restore's.
+fn forgotten(old: &old::State) -> Vec<(model::Epoch, model::Epoch)> {
+    let log = &old.access.log;
+    let entries = log.pages.iter().flat_map(|page| page.packed.unpack()).chain(log.recent.iter().cloned());
+    let (mut all, mut known_through) = (old.forgotten.clone(), 0);
+    for entry in entries {
+        let second = entry.at.epoch();
+        if entry.action == "restore" && all.iter().all(|(_, to)| *to != second) {
+            all.push((known_through + 1, second));
+        }
+        known_through = second;
+    }
+    all
 }
 
 fn ledger(old: &Ledger) -> impl Serialize {

@@ -12,6 +12,8 @@ const CHANGED: &str = "has changed, so its step in the converter must change too
 const DISUSED: &[[&str; 2]] = &[
     // An incident's only stood for what its pages had said, which the hooks keep.
     ["worst", "is_paged"],
+    // It has moved to the registry.
+    ["reused_from", "given_at"],
 ];
 
 /// A value whose fields and variants have kept their names. Their order may have changed, and a new field gets its

@@ -49,6 +49,11 @@ impl Routes {
         has_come && due != self.0.range(..=version).next_back().map(|(_, era)| era)
     }
 
+    /// Whether a plan lies between two eras. Only one that a restore has undone can have counted anything there.
+    pub(crate) fn is_undone(&self, version: u64) -> bool {
+        self.era_of(version).is_none() && self.0.range(version..).next().is_some()
+    }
+
     /// The most shards of any plan from `lowest` to `highest` that was in force by a second.
     pub(crate) fn shards(&self, epoch: Epoch, (lowest, highest): (u64, u64)) -> ShardId {
         let eras = self.0.range(..=highest).rev().map(|(_, era)| era);
@@ -75,5 +80,6 @@ mod tests {
         let routes = Routes([era(1, 0), era(2, 50), era(1001, 100)].into());
         assert_eq!([49, 99, 100].map(|epoch| routes.is_stray(epoch, 3)), [true, false, true]);
         assert!(routes.is_stray(99, 1));
+        assert_eq!([2, 3, 1001, 1002].map(|version| routes.is_undone(version)), [false, true, false, false]);
     }
 }

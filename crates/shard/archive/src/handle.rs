@@ -63,7 +63,7 @@ pub struct Inquiry {
 }
 
 fn part_of(minute: &Minute, question: &Question) -> Result<Part, Error> {
-    Ok(minute.part(minute.summary()?.find(question, None)))
+    Ok(minute.part(&minute.summary()?, question))
 }
 
 /// A handle on a replica's archive. No method blocks.
@@ -236,9 +236,10 @@ impl Archive {
     pub fn render(&self, draft: Draft, inquiries: Vec<Inquiry>) {
         let (rendering, sums) = (self.rendering.clone(), self.sums.clone());
         drop(self.disk.offload(move || {
-            let (minute, summary) = (Minute::outline(&draft), draft.sum(&sums).summary());
+            let summary = draft.sum(&sums).summary();
+            let minute = Minute::outline(&draft, &summary);
             for Inquiry { question, respond } in inquiries {
-                respond(Reply::Part(minute.part(summary.find(&question, None))));
+                respond(Reply::Part(minute.part(&summary, &question)));
             }
             drop(rendering);
         }));

@@ -11,13 +11,14 @@ use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use floodwall_model::{Count, Customers, Epoch};
+use floodwall_model::{Count, CustomerId, Customers, Epoch};
 use floodwall_sketch::Summary;
 use floodwall_wire::query::Subject;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::owners::Owners;
 use crate::sealed::{seal_extended, unseal_extended};
 
 /// A page of this many entries is under 2 kB.
@@ -34,7 +35,7 @@ pub(crate) fn add(sum: ByProtocol, counts: ByProtocol) -> ByProtocol {
     std::array::from_fn(|protocol| sum[protocol] + counts[protocol])
 }
 
-/// A page's addition.
+/// A page's addition. The ids of its entries' customers follow, except in a page of an earlier release.
 #[derive(Serialize, Deserialize)]
 struct Place {
     start: Epoch,
@@ -84,12 +85,17 @@ pub(crate) fn keys_of(subject: &Subject) -> Option<RangeInclusive<Vec<u8>>> {
 
 /// A minute's pages, each under the greatest key that it can hold. The `customers` need not be those of the minute:
 /// they only say which networks are likely to be asked for.
-pub(crate) fn pages(start: Epoch, summary: &Summary, customers: &Customers) -> Vec<(Vec<u8>, Bytes)> {
-    let mut entries = BTreeMap::<Vec<u8>, ByProtocol>::new();
+pub(crate) fn pages(
+    start: Epoch,
+    summary: &Summary,
+    owners: &Owners,
+    customers: &Customers,
+) -> Vec<(Vec<u8>, Bytes)> {
+    let mut entries = BTreeMap::<Vec<u8>, (ByProtocol, CustomerId)>::new();
     for (customer, prefix, counts) in summary.rows().filter(|(.., counts)| *counts != ByProtocol::default()) {
         for key in [customer_key(customer), key_of(prefix, customer)] {
-            let sum = entries.entry(key).or_default();
-            *sum = add(*sum, counts);
+            let (sum, owner) = entries.entry(key).or_default();
+            (*sum, *owner) = (add(*sum, counts), owners.id_of(customer));
         }
         for nested in customers.inside(prefix).map(|row| row.prefix) {
             if nested != prefix && summary.is_whole_rows(nested) {
@@ -100,11 +106,13 @@ pub(crate) fn pages(start: Epoch, summary: &Summary, customers: &Customers) -> V
     let entries = Vec::from_iter(entries);
     let mut compressor = zstd::bulk::Compressor::new(1).expect("the level is valid");
     let mut place = Place { start, after: Vec::new(), through: Vec::new(), around: Vec::new() };
-    let mut page = |entries: &[(Vec<u8>, ByProtocol)], through: &[u8]| {
+    let mut page = |entries: &[(Vec<u8>, (ByProtocol, CustomerId))], through: &[u8]| {
         place.after = std::mem::replace(&mut place.through, through.into());
-        let plain = postcard::to_stdvec(entries).expect("writing to memory cannot fail");
+        let (counts, ids): (Vec<_>, Vec<_>) =
+            entries.iter().map(|(key, (counts, id))| ((key, counts), *id)).unzip();
+        let plain = postcard::to_stdvec(&counts).expect("writing to memory cannot fail");
         let packed = Bytes::from(compressor.compress(&plain).expect("writing to memory cannot fail"));
-        let page = seal_extended(&(plain.len(), packed), &place);
+        let page = seal_extended(&(plain.len(), packed), &(&place, ids));
         let last = row_of(through).map(|(prefix, _)| prefix.network());
         place.around.extend(entries.iter().map(|(key, _)| key.clone()));
         place.around.retain(|key| row_of(key).zip(last).is_some_and(|((row, _), last)| row.contains(&last)));
@@ -122,19 +130,23 @@ pub(crate) struct Reader(zstd::bulk::Decompressor<'static>);
 
 impl Reader {
     /// The sum of a minute's entries among `keys`, from its `pages` in order, starting with the first that can hold one.
-    /// `None` if the keys are those of a `network` of which a wider row has a part.
+    /// The id of the last one's customer comes with it. `None` if the keys are those of a `network` of which a wider row has a part.
     pub(crate) fn sum(
         &mut self,
         start: Epoch,
         pages: impl Iterator<Item = Result<Bytes, Error>>,
         keys: &RangeInclusive<Vec<u8>>,
         network: Option<IpNet>,
-    ) -> Result<Option<ByProtocol>, Error> {
-        let (mut sum, mut covered) = (ByProtocol::default(), None);
+    ) -> Result<Option<(ByProtocol, Option<CustomerId>)>, Error> {
+        let (mut sum, mut owner, mut covered) = (ByProtocol::default(), None, None);
         // Of the wider rows and the marks that hold the network, the narrowest decides.
         let mut narrowest = None;
         for page in pages {
-            let ((length, packed), place): ((usize, Bytes), Place) = unseal_extended(&page?)?;
+            let page = page?;
+            let without_ids =
+                |_| unseal_extended(&page).map(|(entries, place)| (entries, (place, Vec::new())));
+            let ((length, packed), (place, ids)): ((usize, Bytes), (Place, Vec<CustomerId>)) =
+                unseal_extended(&page).or_else(without_ids)?;
             let follows = covered.map_or(place.after < *keys.start(), |covered| place.after == covered);
             if place.start != start || !follows {
                 break;
@@ -142,9 +154,12 @@ impl Reader {
             let plain = self.0.decompress(&packed, length).map_err(|_| Error::Damaged)?;
             let entries: Vec<(&[u8], ByProtocol)> =
                 postcard::from_bytes(&plain).map_err(|_| Error::Damaged)?;
-            let wanted =
-                entries.iter().filter(|(key, _)| (&keys.start()[..]..=&keys.end()[..]).contains(key));
-            sum = wanted.map(|(_, counts)| *counts).fold(sum, add);
+            for (at, (key, counts)) in entries.iter().enumerate() {
+                if (&keys.start()[..]..=&keys.end()[..]).contains(key) {
+                    (sum, owner) =
+                        (add(sum, *counts), Some(ids.get(at).copied().unwrap_or(CustomerId::INHERITED)));
+                }
+            }
             if let Some(network) = network {
                 let all = place.around.iter().map(Vec::as_slice).chain(entries.iter().map(|(key, _)| *key));
                 let holding = all.filter_map(row_of).filter(|(prefix, is_mark)| {
@@ -154,7 +169,7 @@ impl Reader {
                     narrowest.max(holding.map(|(prefix, is_mark)| (prefix.prefix_len(), !is_mark)).max());
             }
             if place.through >= *keys.end() {
-                return Ok(narrowest.is_none_or(|(_, is_row)| !is_row).then_some(sum));
+                return Ok(narrowest.is_none_or(|(_, is_row)| !is_row).then_some((sum, owner)));
             }
             covered = Some(place.through);
         }

@@ -9,6 +9,7 @@ mod index;
 mod keeper;
 mod minute;
 mod outdated;
+mod owners;
 mod peaks;
 mod pledges;
 mod queries;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use floodwall_model::{Count, Epoch, Missing, Plan, RowsPrint, ShardId, Time};
-use floodwall_sketch::{Findings, Summary};
+use floodwall_sketch::{Question, Summary};
 use floodwall_wire::delta::Incarnation;
 use floodwall_wire::minutes::{Candidate, Merit};
 use floodwall_wire::query::{Backing, HeldPeaks, Part, Peak, Peaks, Piece, Standing, Status, SubjectPeaks};
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::outdated::Basis;
+use crate::owners::Owners;
 use crate::sealed::{seal_extended, unseal_extended};
 use crate::sums::{Sum, Sums, WindowCounts};
 
@@ -35,6 +36,8 @@ pub struct Draft {
     pub shards: ShardId,
     /// The plan that each of its seconds went by, from the first on.
     pub plans: Vec<Arc<Plan>>,
+    /// Some were counted under a plan that a restore has undone, so `plans` do not say whose they were.
+    pub was_undone: bool,
     /// Some of its windows are open, or still to come.
     pub open: bool,
     pub seconds: Vec<(Standing, WindowCounts)>,
@@ -68,6 +71,9 @@ pub(crate) struct Minute {
     /// See [`Draft::merged`]. It is stored next, and an older one ends before it.
     #[serde(skip)]
     pub(crate) merged: Deltas,
+    /// Stored together with that.
+    #[serde(skip)]
+    pub(crate) owners: Owners,
     /// Stored last. An older one ends before it, and is taken to have held its peaks.
     #[serde(skip)]
     pub(crate) held: HeldPeaks,
@@ -110,7 +116,8 @@ impl Minute {
         let Peaks { rows: peaks, pieces, by_subject, held } = sum.peaks(draft.start);
         let notes =
             Some(Notes { made_at: draft.made_at, pieces, basis: Basis::of(draft.start, &draft.plans) });
-        Self { peaks, notes, by_subject, held, ..Self::outline(draft).with_summary(&sum.summary()) }
+        let summary = sum.summary();
+        Self { peaks, notes, by_subject, held, ..Self::outline(draft, &summary).with_summary(&summary) }
     }
 
     pub(crate) fn with_summary(self, summary: &Summary) -> Self {
@@ -120,7 +127,7 @@ impl Minute {
     }
 
     /// All but its counts and its peaks.
-    pub(crate) fn outline(draft: &Draft) -> Self {
+    pub(crate) fn outline(draft: &Draft, summary: &Summary) -> Self {
         let seconds = || draft.seconds.iter().map(|(standing, _)| standing);
         let mut missing: Vec<_> = seconds().flat_map(|part| &part.missing).chain(&draft.absent).collect();
         missing.sort_by_key(|missing| (missing.kind, &missing.name));
@@ -146,6 +153,7 @@ impl Minute {
             by_subject: SubjectPeaks::default(),
             held: HeldPeaks::default(),
             merged: draft.merged.clone(),
+            owners: Owners::of(summary, if draft.was_undone { &[] } else { &draft.plans }),
         }
     }
 
@@ -154,7 +162,7 @@ impl Minute {
             merit: self.merit,
             value: seal_extended(
                 &self,
-                &(&self.routing, &self.notes, &self.by_subject, &self.merged, &self.held),
+                &(&self.routing, &self.notes, &self.by_subject, &self.merged, &self.owners, &self.held),
             ),
             routing: self.routing,
         }
@@ -169,17 +177,17 @@ impl Minute {
         };
         let without_deltas = |_| {
             let (minute, addition) = unseal_extended(value).or_else(without_subjects)?;
-            Ok::<_, Error>((minute, (addition, Deltas::new())))
+            Ok::<_, Error>((minute, (addition, Default::default())))
         };
         let without_held = |_| {
             let (minute, addition): (Self, _) = unseal_extended(value).or_else(without_deltas)?;
             let held = HeldPeaks::at_most(&minute.peaks);
             Ok::<_, Error>((minute, (addition, held)))
         };
-        let (minute, ((((routing, notes), by_subject), merged), held)): (Self, _) =
+        let (minute, ((((routing, notes), by_subject), (merged, owners)), held)): (Self, _) =
             unseal_extended(value).or_else(without_held)?;
         if minute.start == start {
-            Ok(Self { routing, notes, by_subject, merged, held, ..minute })
+            Ok(Self { routing, notes, by_subject, merged, owners, held, ..minute })
         } else {
             Err(Error::Damaged)
         }
@@ -196,11 +204,23 @@ impl Minute {
     }
 
     /// Its part in an answer, as an unsaved minute.
-    pub(crate) fn part(&self, findings: Findings) -> Part {
+    pub(crate) fn part(&self, summary: &Summary, question: &Question) -> Part {
+        let findings = summary.find(question, None);
+        let owner = question.customer().and_then(|name| self.owners.find(name, summary));
         let (missing, routing) = (self.missing.clone(), self.routing.clone());
         let Self { status, revised, shards, .. } = *self;
         let (backing, total) = (Backing::Unknown, findings.total);
-        Standing { status, backing, edition: 0, missing, revised, shards, routing, total, precision_ms: None }
-            .into_part(findings)
+        let standing = Standing {
+            status,
+            backing,
+            edition: 0,
+            missing,
+            revised,
+            shards,
+            routing,
+            total,
+            precision_ms: None,
+        };
+        Part { owner, ..standing.into_part(findings) }
     }
 }

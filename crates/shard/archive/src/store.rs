@@ -112,7 +112,7 @@ impl Derived {
         let by_protocol = summary.rows().map(|(.., counts)| counts).fold(ByProtocol::default(), add);
         let head = Head { start, status: *status, shards: *shards, by_protocol, merit: *merit };
         let head = seal_extended(&head, &(&minute.routing, INDEX, minute.rows()));
-        Ok(Self { start, head, pages: index::pages(start, &summary, &plan.customers) })
+        Ok(Self { start, head, pages: index::pages(start, &summary, &minute.owners, &plan.customers) })
     }
 
     /// It takes the place of whatever the minute had.

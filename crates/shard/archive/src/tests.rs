@@ -57,6 +57,7 @@ fn minute(start: Epoch) -> Minute {
             plans: Vec::new(),
             open: false,
             seconds: vec![(second, counts)],
+            was_undone: false,
             absent: None,
             merged: Default::default(),
         },

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use floodwall_model::{Count, Epoch, RowsPrint, ShardId};
+use floodwall_model::{Count, CustomerId, Epoch, RowsPrint, ShardId};
 use floodwall_wire::query::{Holdings, Point, Precision, Reply, Request, Status, Subject, minutes_in};
 use futures_util::future::try_join_all;
 
@@ -30,6 +30,8 @@ pub struct SavedMinute {
     pub precision: Precision,
     /// The rows that the customer file had in it, as far as its shards have noted that.
     pub rows: BTreeSet<RowsPrint>,
+    /// Whose the traffic is, if the subject has a customer's name.
+    pub owners: BTreeSet<CustomerId>,
 }
 
 /// What some of a shard's replicas have said of their minutes.
@@ -197,5 +199,6 @@ fn sum(parts: &[Option<&Point>], is_superseded: bool) -> SavedMinute {
     let status = Status::of_whole(counted.iter().map(|part| part.status).chain(left_out));
     let precision = counted.iter().map(|part| part.precision).max().unwrap_or_default();
     let rows = counted.iter().flat_map(|part| &part.rows).copied().collect();
-    SavedMinute { status, by_protocol, precision, rows }
+    let owners = counted.iter().filter_map(|part| part.owner).collect();
+    SavedMinute { status, by_protocol, precision, rows, owners }
 }

@@ -142,6 +142,7 @@ fn part(shard: u8, status: Status, packets: u64) -> Part {
         superseded: false,
         shards: 2,
         routing: Routing::default(),
+        owner: None,
         findings: Summary::new(1, vec![cell]).find(&by_customer(), None).into(),
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::iter::once;
 
-use floodwall_model::{Missing, MissingKind, Protocol, Time};
+use floodwall_model::{CustomerId, Missing, MissingKind, Protocol, Time};
 use floodwall_sketch::{Answer, Findings, Question};
 use floodwall_wire::query::{Part, Status};
 use floodwall_wire::routing::Routing;
@@ -24,6 +24,8 @@ pub struct View {
     pub superseded: bool,
     /// Windows only: the greatest slack of its records.
     pub precision_ms: Option<u16>,
+    /// Minutes only: whose the traffic is, if the question is about one customer's name.
+    pub owners: BTreeSet<CustomerId>,
     pub answer: Answer,
 }
 
@@ -95,6 +97,7 @@ impl Parts {
             saved: !period.is_young(now) && is_final,
             superseded: any(|part| part.superseded),
             precision_ms: self.0.iter().flatten().filter_map(|part| part.precision_ms).max(),
+            owners: self.counted().flatten().filter_map(|part| part.owner).collect(),
             answer: Answer::add_up(question, divided, &self.findings()),
         }
     }

@@ -103,7 +103,10 @@ pub(crate) fn parse_at_most(
         return Err(Error::in_file(&source.path, "there are no customers below the header"));
     }
     totals.spread(&mut rows);
-    Ok(rows.into())
+    let mut customers = Customers::from(rows);
+    let with_rows = customers.names();
+    customers.rowless = by_customer.into_keys().filter(|name| !with_rows.contains(&**name)).collect();
+    Ok(customers)
 }
 
 /// The headings of the columns that are not read, apart from those marked with `#`.

@@ -84,7 +84,8 @@ impl Question {
         Self { classes: targets, ..Self::default() }
     }
 
-    pub(super) fn customer(&self) -> Option<&str> {
+    /// The one customer that it is about.
+    pub fn customer(&self) -> Option<&str> {
         self.breakdown.as_ref()?.scope.customer()
     }
 

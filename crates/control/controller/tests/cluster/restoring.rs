@@ -45,18 +45,20 @@ async fn assert_all_follow(cluster: &Cluster, what: &str) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_name_is_vouched_for_between_a_backup_and_its_restore_and_a_quiet_hour_before_it_is() {
+async fn between_a_backup_and_its_restore_a_name_has_its_own_customers_minutes_and_no_others() {
     let mut cluster = Cluster::running(1).await;
-    let quiet = cluster.world.now().epoch() + 3000;
-    sleep(Duration::from_secs(3700)).await;
-    let backup = cluster.world.disk_image(cluster.roles()[0]);
-    let lost = cluster.world.now().epoch();
-    force(&cluster, plan("bolt")).await;
-    sleep(Duration::from_secs(10)).await;
+    let at_replica = |cluster: &Cluster| cluster.held.lock().unwrap()[REPLICAS[0]].0.customers.id_of("acme");
+    let (backup, own) = (cluster.world.disk_image(cluster.roles()[0]), at_replica(&cluster));
+    for name in ["bolt", "acme"] {
+        force(&cluster, plan(name)).await;
+        sleep(Duration::from_secs(10)).await;
+    }
+    let (lost, namesake) = (cluster.world.now().epoch(), at_replica(&cluster));
     cluster.restore(backup).await;
     cluster.controllers["c0"].catch_up().await.unwrap();
-    let (held, now) = (cluster.controllers["c0"].holding_of("acme"), cluster.world.now().epoch());
-    assert_eq!([quiet, lost, lost + 9, now].map(|it| held.has_period(it)), [true, false, false, true]);
+    let held = cluster.controllers["c0"].holding_of("acme");
+    assert_eq!([own, namesake].map(|id| held.has_minute(lost, &[id].into())), [true, false]);
+    assert_eq!([lost - 1, cluster.world.now().epoch()].map(|it| held.has_window(it)), [false, true]);
 }
 
 #[tokio::test(start_paused = true)]

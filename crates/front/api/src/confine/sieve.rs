@@ -70,8 +70,10 @@ impl Sieve<'_> {
         }
         // A history's step, which has `seconds`, holds only the minutes that are the customer's.
         let is_period = has(self.fields, "covered") && !object.contains_key("seconds");
-        if is_period
-            && object.get("epoch").and_then(Value::as_i64).is_some_and(|it| !self.tenant.held.has_period(it))
+        // A minute's route has checked whose it is.
+        let is_window = is_period && !object.contains_key("saved");
+        if is_window
+            && object.get("epoch").and_then(Value::as_i64).is_some_and(|it| !self.tenant.held.has_window(it))
         {
             if object.contains_key("total") {
                 return None;
@@ -217,12 +219,12 @@ mod tests {
     }
 
     #[test]
-    fn a_minute_with_any_second_that_a_restore_has_forgotten_is_withheld() {
+    fn a_window_from_before_a_restore_is_withheld() {
         let is_shown = |epoch| {
-            let held = Holding { since: 0, forgotten: vec![(90, 190)] };
+            let held = Holding { restored_in: 190, ..Holding::default() };
             for_holder("traffic", held, 400, json!({"epoch": epoch, "total": 9, "covered": 1})).is_some()
         };
-        assert_eq!([0, 60, 120, 180, 190, 240].map(is_shown), [true, false, false, false, true, true]);
+        assert_eq!([0, 120, 189, 190, 240].map(is_shown), [false, false, false, true, true]);
     }
 
     #[test]

@@ -148,10 +148,10 @@ pub(super) async fn minutes(
         _ => Vec::new(),
     };
     let mut minutes = api.traffic.minutes(&subject, epochs.clone(), ROWS_A_QUESTION / rows).await?;
-    minutes.retain(|start, _| caller.held.has_period(*start));
     for row in inner {
         add_minutes(&mut minutes, api.traffic.minutes(&row, epochs.clone(), ROWS_A_QUESTION).await?);
     }
+    minutes.retain(|start, minute| caller.held.has_minute(*start, &minute.owners));
     let uncounted = owned::uncounted(&api, subject.clone(), &minutes).await?;
     let history = offload(move || {
         let (mut minutes, note) = without_gaps(minutes, &uncounted, &subject);
@@ -194,6 +194,7 @@ fn add_minutes(sum: &mut BTreeMap<Epoch, SavedMinute>, more: BTreeMap<Epoch, Sav
     sum.retain(|epoch, minute| {
         let Some(other) = more.get(epoch) else { return false };
         minute.by_protocol = std::array::from_fn(|it| minute.by_protocol[it] + other.by_protocol[it]);
+        minute.owners.extend(&other.owners);
         if other.status != Status::Complete {
             minute.status = other.status;
         }
@@ -325,6 +326,7 @@ mod tests {
             by_protocol: [Count { packets: 60, ..Count::ZERO }; 6],
             precision,
             rows: BTreeSet::new(),
+            owners: BTreeSet::new(),
         };
         let saved = [Precision::Exact, Precision::UpperBound, Precision::Unknown].map(minute);
         let subject = Subject::Network("10.0.0.0/26".parse().unwrap());

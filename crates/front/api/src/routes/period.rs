@@ -7,7 +7,7 @@ use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use floodwall_attacks::{Head, Search};
 use floodwall_controller::Holding;
-use floodwall_model::{Epoch, NodeName, Time};
+use floodwall_model::{CustomerId, Epoch, NodeName, Row, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -35,21 +35,23 @@ pub(super) struct PeriodQuery {
 impl PeriodQuery {
     /// Where a report for one customer begins, so that it has nothing of an earlier one with that name.
     pub(super) fn held_from(&self, api: &Api) -> Epoch {
-        let since = self.customer.as_ref().map(|name| api.controller.access(|it| it.reused_from(name)));
+        let since = self.customer.as_ref().map(|name| api.controller.reused_from(name));
         since.filter(|since| self.to.is_none_or(|to| *since < to)).unwrap_or(0)
     }
 
-    /// Tells the attacks that such a report leaves out: a restore has forgotten who had the name then, and the target is
-    /// not this customer's.
+    /// Tells the attacks that such a report leaves out, since they are a namesake's. One with no id counts as that if its
+    /// time is forgotten and its target is not this customer's.
     pub(super) fn namesakes(&self, api: &Api) -> Result<impl Fn(&Head) -> bool + use<>, Error> {
+        let is_latest = |name: &&String| self.to.is_none_or(|to| api.controller.reused_from(name) < to);
         let holder = |name: &String| {
             api.plan().map(|plan| (plan, Holding { since: 0, ..api.controller.holding_of(name) }))
         };
-        let holder = self.customer.as_ref().map(holder).transpose()?;
+        let holder = self.customer.as_ref().filter(is_latest).map(holder).transpose()?;
         Ok(move |head: &Head| {
             holder.as_ref().is_some_and(|(plan, held)| {
-                !head.is_within(held)
-                    && plan.customers.row_around(head.target).is_none_or(|row| row.customer != head.customer)
+                let is_own =
+                    |row: &Row| row.customer == head.customer && head.customer_id == CustomerId::INHERITED;
+                !head.is_within(held) && !plan.customers.row_around(head.target).is_some_and(is_own)
             })
         })
     }

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
 use floodwall_model::{Count, Epoch, Protocol, Volume};
 use floodwall_sketch::{By, Question, Scope};
 use floodwall_wire::query::{MAX_MINUTES, Subject};
@@ -12,6 +12,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::access::Caller;
 use super::plans::owned;
 use super::{json, most, network, scope};
 use crate::traffic::{Breakdown, Period, Report, Series};
@@ -78,6 +79,7 @@ fn with_uncounted(api: &Api, scope: &Scope, window: Report) -> Report {
     params(("epoch" = i64, Path, description = "A multiple of 60"), Filters))]
 pub(super) async fn minute(
     State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
     Path(epoch): Path<Epoch>,
     Query(filters): Query<Filters>,
 ) -> Result<Json<Report>, Error> {
@@ -92,6 +94,9 @@ pub(super) async fn minute(
         Scope::Part(name, network) => vec![Subject::Customer(name), Subject::Network(network)],
     };
     let view = api.traffic.ask(Period::Minute(epoch), &Question::rows(breakdown)).await?;
+    if !caller.held.has_minute(epoch, &view.owners) {
+        return Err(Error::NotFound("the name was another customer's then".into()));
+    }
     let mut report = Report::of_rows(view, api.traffic.now());
     for subject in subjects {
         if report.covered == Some(Count::ZERO) && owned::is_uncounted(&api, subject, epoch).await? {

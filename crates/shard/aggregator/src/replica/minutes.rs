@@ -52,6 +52,7 @@ impl Replica {
             made_at: now.time,
             shards,
             plans,
+            was_undone: self.windows.was_undone(start..start + 60),
             open,
             seconds: Vec::new(),
             absent: None,

@@ -108,6 +108,12 @@ impl Windows {
         self.routes.is_stray(epoch, plan)
     }
 
+    /// Whether any of these windows has counts under a plan that is not in this lineage's history.
+    pub(crate) fn was_undone(&self, epochs: Range<Epoch>) -> bool {
+        let mut plans = self.ledgers.range(epochs).filter_map(|(_, window)| window.plans());
+        plans.any(|(lowest, highest)| self.routes.is_undone(lowest) || self.routes.is_undone(highest))
+    }
+
     pub(crate) fn routing(&self, epoch: Epoch) -> Routing {
         let plans = self.ledgers.get(&epoch).and_then(Window::plans);
         plans.map(|plans| Routing::of_window(epoch, self.routes.versions(plans))).unwrap_or_default()

@@ -88,7 +88,16 @@ fn head_in(transaction: &ReadTransaction, start: Epoch) -> Result<Point, Error> 
     let (Head { start: epoch, status, shards, by_protocol, .. }, (routing, _, rows)) =
         unseal_extended(held.value()).or_else(routing_only)?;
     (epoch == start)
-        .then_some(Point { epoch, status, shards, routing, rows, by_protocol, precision: Precision::Exact })
+        .then_some(Point {
+            epoch,
+            status,
+            shards,
+            routing,
+            rows,
+            owner: None,
+            by_protocol,
+            precision: Precision::Exact,
+        })
         .ok_or(Error::Damaged)
 }
 
@@ -117,7 +126,11 @@ fn indexed_point(
         &keys,
         network,
     )?;
-    Ok(sum.map(|by_protocol| Point { by_protocol, ..point }))
+    Ok(sum.map(|(by_protocol, owner)| Point {
+        by_protocol,
+        owner: owner.filter(|_| network.is_none()),
+        ..point
+    }))
 }
 
 fn point_of(epoch: Epoch, minute: &Minute, subject: &Subject) -> Result<Point, Error> {
@@ -145,8 +158,17 @@ fn point_of(epoch: Epoch, minute: &Minute, subject: &Subject) -> Result<Point, E
             std::array::from_fn(|protocol| counts[protocol].upper)
         }
     };
+    let owner = match subject {
+        Subject::Customer(name) | Subject::Row { customer: name, .. }
+            if by_protocol != ByProtocol::default() =>
+        {
+            Some(minute.owners.id_of(name))
+        }
+        _ => None,
+    };
     Ok(Point {
         epoch,
+        owner,
         status: minute.status,
         shards: minute.shards,
         routing: minute.routing.clone(),

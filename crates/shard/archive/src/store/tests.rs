@@ -37,16 +37,20 @@ fn value(start: Epoch, rows: &Rows) -> Bytes {
         total,
     };
     let seconds = vec![(standing, WindowCounts { epoch: start, version: 0, total, at_rest: true, counts })];
-    Minute::outline(&Draft {
-        start,
-        made_at: Time(0),
-        shards: 1,
-        plans: Vec::new(),
-        open: false,
-        seconds,
-        absent: None,
-        merged: Default::default(),
-    })
+    Minute::outline(
+        &Draft {
+            start,
+            made_at: Time(0),
+            shards: 1,
+            plans: Vec::new(),
+            open: false,
+            seconds,
+            was_undone: false,
+            absent: None,
+            merged: Default::default(),
+        },
+        &summary,
+    )
     .with_summary(&summary)
     .into_candidate()
     .value

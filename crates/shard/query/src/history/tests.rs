@@ -118,6 +118,7 @@ impl Aggregators for Script {
                 let (saved, revised, superseded) = (true, false, false);
                 Reply::Part(Part {
                     precision_ms: None,
+                    owner: None,
                     status,
                     missing,
                     revised,
@@ -136,6 +137,7 @@ impl Aggregators for Script {
                     shards,
                     routing,
                     rows: Vec::new(),
+                    owner: None,
                     by_protocol,
                     precision: Default::default(),
                 }])

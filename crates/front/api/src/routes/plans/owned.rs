@@ -51,7 +51,13 @@ pub(in crate::routes) async fn is_uncounted(
     epoch: Epoch,
 ) -> Result<bool, Error> {
     let (status, precision) = (Status::Complete, Precision::Exact);
-    let idle = SavedMinute { status, precision, by_protocol: [Count::ZERO; 6], rows: Default::default() };
+    let idle = SavedMinute {
+        status,
+        precision,
+        by_protocol: [Count::ZERO; 6],
+        rows: Default::default(),
+        owners: Default::default(),
+    };
     Ok(!uncounted(api, subject, &[(epoch, idle)].into()).await?.is_empty())
 }
 

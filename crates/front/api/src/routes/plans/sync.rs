@@ -118,7 +118,7 @@ fn prepare(
     let removal =
         LargeRemoval::between(&now.plan.customers, &new.customers).map(|it| it.to_string()).or(doubt);
     // This comes last, so that as few rules as can be begin between it and the commit.
-    let losses = files_differ.then(|| losses(api, &now.plan, new)).flatten();
+    let losses = draft.as_ref().and_then(|draft| losses(api, draft));
     let plan = Reloaded {
         changed: false,
         version: now.version,

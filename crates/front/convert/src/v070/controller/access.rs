@@ -105,15 +105,15 @@ pub(crate) struct Access {
     /// The digests of the folder's tokens. Like named ones, they are valid only while they are listed.
     pub(crate) folder: Vec<String>,
     #[serde(default)]
-    namesakes: Arc<Namesakes>,
+    pub(crate) namesakes: Arc<Namesakes>,
 }
 
 /// Only requests are judged by this, and never the log's entries. After an upgrade from 0.3.0 or 0.4.0, each controller
 /// knows as much of it as its own log still showed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Namesakes {
+pub(crate) struct Namesakes {
     /// The customers' names that may have been somebody else's, each with the second from which it has not.
-    reused_from: BTreeMap<String, Epoch>,
+    pub(crate) reused_from: BTreeMap<String, Epoch>,
     /// When an earlier release last gave each name to a new customer, without ending the former one's tokens.
     given_at: BTreeMap<String, Time>,
 }

@@ -54,7 +54,7 @@ impl Page {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AuditLog {
-    recent: VecDeque<Arc<Entry>>,
+    pub(crate) recent: VecDeque<Arc<Entry>>,
     /// The entries before those.
     pub(crate) pages: VecDeque<Page>,
 }
