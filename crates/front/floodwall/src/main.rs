@@ -16,6 +16,7 @@ mod export;
 mod https;
 mod incidents;
 mod init;
+mod leftovers;
 mod load;
 mod narrator;
 mod nodes;
