@@ -6,10 +6,10 @@ use floodwall_model::Plan;
 use floodwall_rules::Event;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::plan::plan;
 use crate::tables::{decode, encode};
+use crate::to_v060::log::{unpack_config, with_edges};
 use crate::unchanged::{same, set, tree};
 use crate::v070::rules::{Ledger, Packed};
 use crate::v070::{controller as old, model};
@@ -22,8 +22,7 @@ pub(crate) fn state(mut old: old::State) -> State {
         let todays = decode::<old::Outcome>(outcome).map(|it| encode(&same::<Outcome>(&it)));
         *outcome = todays.unwrap_or_default().into();
     }
-    let files = old.registry.newest().map(|newest| as_in_files(newest));
-    if let Some(files) = files.filter(|it| xxh3_64(&encode(it)) == old.registry.meaning) {
+    if let Some(files) = as_in_files(&old.registry) {
         old.registry.meaning = meaning(plan(&files));
     }
     let registry = &old.registry;
@@ -74,8 +73,12 @@ fn ledger(old: &Ledger) -> impl Serialize {
     ledger
 }
 
-pub(crate) fn as_in_files(plan: &model::Plan) -> model::Plan {
-    model::Plan { version: 0, from: 0, customers: plan.customers.rows().to_vec().into(), ..plan.clone() }
+/// The newest plan as its files give it. One that has stood since before 0.6.0 lacks the edges.
+pub(crate) fn as_in_files(registry: &old::Registry) -> Option<model::Plan> {
+    let (newest, texts) = (registry.newest()?, registry.revision().and_then(|it| it.texts.as_ref()));
+    let customers = newest.customers.rows().to_vec().into();
+    let plan = model::Plan { version: 0, from: 0, customers, ..model::Plan::clone(newest) };
+    Some(with_edges(plan, texts.and_then(|it| unpack_config(&it.0[0]))))
 }
 
 /// It is the digest of a plan's bytes, and files that have not changed must still have it.

@@ -86,7 +86,7 @@ fn assert_alike(replayed: &Value, released: &Value, unkept: &[&str], path: &str)
 fn the_logs_of_0_3_0_lead_to_its_snapshots() {
     assert_replayed_as_released(
         include_bytes!("histories-0.3.0.zst"),
-        &["notes", "tenure", "namesakes", "barrier"],
+        &["notes", "tenure", "namesakes", "reused_from", "barrier"],
     );
 }
 
@@ -94,7 +94,7 @@ fn the_logs_of_0_3_0_lead_to_its_snapshots() {
 fn the_logs_of_0_4_0_lead_to_its_snapshots() {
     assert_replayed_as_released(
         include_bytes!("histories-0.4.0.zst"),
-        &["notes", "tenure", "namesakes", "revoked"],
+        &["notes", "tenure", "namesakes", "reused_from", "revoked"],
     );
 }
 

@@ -40,19 +40,18 @@ fn a_log_that_it_inherited_goes_on_with_its_own_commands_wherever_its_snapshot_f
 
 #[test]
 fn files_that_have_not_changed_are_still_those_of_the_plan_in_force() {
+    let (oldest, latest) = (histories(include_bytes!("histories-0.3.0.zst")), histories(HISTORIES));
+    let inherited = oldest.iter().map(|(log, _)| flagged(true, &flagged(true, &log[..3])));
     let mut held = 0;
-    for (log, _) in histories(HISTORIES) {
-        // Later on, most plans have a key from other files than their own.
-        let log = flagged(false, &log[..3]);
+    // Later on, most plans have a key from other files than their own.
+    for log in inherited.chain(latest.iter().map(|(log, _)| flagged(false, &log[..3]))) {
         let (old, (registry, ..)) =
             (state_070(None, &log).unwrap().registry, parts(&replay(None, &log).unwrap()));
-        let files = crate::state::as_in_files(old.newest().unwrap());
-        if xxhash_rust::xxh3::xxh3_64(&encode(&files)) == old.meaning {
-            assert!(registry.holds(Draft::new(crate::plan::plan(&files).into(), Route::Checked).meaning()));
-            held += 1;
-        }
+        let files = crate::state::as_in_files(&old).unwrap();
+        assert!(registry.holds(Draft::new(crate::plan::plan(&files).into(), Route::Checked).meaning()));
+        held += usize::from(xxhash_rust::xxh3::xxh3_64(&encode(&files)) == old.meaning);
     }
-    assert!(held >= 50);
+    assert!(held >= 190, "only {held} had that meaning in the release");
 }
 
 /// The file is a controller's, after two filtered floods and an alert.

@@ -45,7 +45,8 @@ pub(crate) fn state(old: &frozen::State) -> State {
 fn registry(old: &frozen::Registry) -> Registry {
     // A plan's meaning is the digest of its bytes, and files that have not changed must still have it.
     let meaning = |newest| {
-        xxh3_64(&encode(&Plan { version: 0, from: 0, ..with_edges(plan::as_in_files(newest), old) }))
+        let files = with_edges(plan::as_in_files(newest), old.revision().and_then(config));
+        xxh3_64(&encode(&Plan { version: 0, from: 0, ..files }))
     };
     assemble! {
         plans: old.plans.as_ref().and_then(plans),
@@ -72,14 +73,19 @@ fn retired(old: &frozen::Registry) -> BTreeMap<NodeName, u32> {
 }
 
 fn config(old: &frozen::Revision) -> Option<Config> {
-    let text = String::from_utf8(zstd::decode_all(&*old.texts.as_ref()?.0[0]).ok()?).ok()?;
+    unpack_config(&old.texts.as_ref()?.0[0])
+}
+
+pub(crate) fn unpack_config(packed: &[u8]) -> Option<Config> {
+    let text = String::from_utf8(zstd::decode_all(packed).ok()?).ok()?;
     Config::parse(SourceFile { path: "plan".into(), text }).ok()
 }
 
 /// Old plans do not have the edges, but their files do. Where those were not kept, the edges are taken to be simulated.
-fn with_edges(mut plan: Plan, old: &frozen::Registry) -> Plan {
-    let config = old.revision().and_then(config);
-    for member in plan.members.iter_mut().filter(|member| member.role == Role::Enforcer) {
+pub(crate) fn with_edges(mut plan: Plan, config: Option<Config>) -> Plan {
+    for member in
+        plan.members.iter_mut().filter(|member| member.role == Role::Enforcer && member.edge.is_none())
+    {
         let edge = config.as_ref().and_then(|config| config.node(&member.name).ok()?.edge.clone());
         member.edge = Some(edge.unwrap_or_default().digest());
     }

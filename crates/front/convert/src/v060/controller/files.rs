@@ -42,7 +42,7 @@ impl Route {
 
 /// The texts of the configuration file and the customer file, compressed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct PackedTexts([Bytes; 2]);
+pub(crate) struct PackedTexts(pub(crate) [Bytes; 2]);
 
 impl PackedTexts {
     pub(crate) fn size(&self) -> usize {
