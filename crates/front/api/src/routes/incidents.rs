@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use floodwall_attacks::{Head, Search};
-use floodwall_controller::Holding;
 use floodwall_model::{Bounds, Epoch, NodeName, RuleId, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -188,10 +187,11 @@ pub(super) async fn incident(
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
 ) -> Result<Json<WholeIncident>, Error> {
-    Ok(Json(find(&api, &id, &caller.held).await?))
+    Ok(Json(find(&api, &id, &caller).await?))
 }
 
-pub(super) async fn find(api: &Api, id: &str, held: &Holding) -> Result<WholeIncident, Error> {
+pub(super) async fn find(api: &Api, id: &str, caller: &Caller) -> Result<WholeIncident, Error> {
+    let held = &caller.held;
     let (mut incident, mut all) = (None, Digester::default());
     let (mut first, mut largest) = (BTreeMap::new(), BTreeMap::new());
     let mut add = |attack: Brief, is_attack: bool| {
@@ -218,8 +218,11 @@ pub(super) async fn find(api: &Api, id: &str, held: &Holding) -> Result<WholeInc
     let Some((incident, largest)) = incident.zip(largest.into_values().next()) else {
         // A controller that is cut off, or has just come back, would not have heard of it.
         api.controller.catch_up().await?;
+        let is_own =
+            |name: &String| api.controller.peek(|it| it.incident(id).is_some_and(|it| it.customer == *name));
         return Err(
             match is_open()
+                && caller.customer.as_ref().is_none_or(is_own)
                 && floodwall_rules::Incident::time_in(id).is_none_or(|at| at.epoch() >= held.since)
             {
                 true => Error::Unavailable(format!("the attacks of incident {id} have no records yet")),

@@ -34,7 +34,7 @@ pub(super) async fn incident_report(
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
 ) -> Result<Response, Error> {
-    let incident = incidents::find(&api, &id, &caller.held).await?;
+    let incident = incidents::find(&api, &id, &caller).await?;
     let largest = reported(&api, &incident.largest, &caller).await?;
     let html = report::summaries::of_incident(&incident, &largest, api.controller.now());
     Ok((Extension(Whose(incident.incident.customer)), page(html)).into_response())
