@@ -73,6 +73,32 @@ impl ExporterHealth {
     }
 }
 
+/// What of an exporter's health says whether its collector could stand in for another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reception {
+    pub state: ExporterState,
+    pub is_readable: bool,
+    pub records_per_second: u64,
+    pub has_had_records: bool,
+}
+
+impl Reception {
+    /// That of a router which has gone on to another collector.
+    pub const MOVED: Self =
+        Self { state: ExporterState::Gone, is_readable: false, records_per_second: 0, has_had_records: true };
+}
+
+impl From<&ExporterHealth> for Reception {
+    fn from(health: &ExporterHealth) -> Self {
+        Self {
+            state: health.state,
+            is_readable: health.is_readable(),
+            records_per_second: health.records_per_second,
+            has_had_records: health.counters.records > 0,
+        }
+    }
+}
+
 /// Two exports that a replica may be counting wrongly, for all that their records show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Suspicion {

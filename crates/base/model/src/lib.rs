@@ -44,7 +44,7 @@ pub use customer_id::{CustomerId, CustomerIds};
 pub use customers::{Customers, Interior, NO_ROW, Row, RowId, customer_mark, subnet_key, subnet_of};
 pub use eras::{Era, UNSAVED_FOR};
 pub use escalation::{Abilities, EdgeKinds, Escalation, Mitigation, Threshold};
-pub use exporter::{ExporterCounters, ExporterHealth, ExporterState, Ground, Suspicion};
+pub use exporter::{ExporterCounters, ExporterHealth, ExporterState, Ground, Reception, Suspicion};
 pub use fingerprint::{Fingerprint, Matching};
 pub use limits::{BuiltIn, BySubject, ClassLimit, Extras, Level, Limit, Limits, Unit};
 pub use lineage::Lineage;

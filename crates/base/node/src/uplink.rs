@@ -345,18 +345,19 @@ impl Uplink {
         self.plans = Some(plans);
     }
 
-    /// Boils the early inputs down to who is connected and the newest rules. To the role it is as if its
+    /// Boils the early inputs down to who is connected and the newest rules and kinships. To the role it is as if its
     /// connections had just been made; collectors resend what is not acknowledged.
     fn drop_early_messages(&mut self) {
-        let mut connected = BTreeSet::new();
+        let (mut connected, mut kinships) = (BTreeSet::new(), None);
         for input in self.ready.drain(..) {
             match input {
                 Input::Up(peer) => drop(connected.insert(peer)),
                 Input::Down(peer) => drop(connected.remove(&peer)),
+                Input::Message(_, Message::Kinships(_)) => kinships = Some(input),
                 _ => {}
             }
         }
-        self.ready.extend(connected.into_iter().map(Input::Up));
+        self.ready.extend(connected.into_iter().map(Input::Up).chain(kinships));
         self.ready.extend(self.rules.clone().map(|rules| Input::Rules(rules, None)));
     }
 }

@@ -1,8 +1,10 @@
 //! What lets a replica count a router once when it exports the same records twice.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
-use floodwall_model::Time;
+use floodwall_model::routers::ExportKind;
+use floodwall_model::{NodeName, Time};
 use floodwall_sketch::Sketch;
 use serde::{Deserialize, Serialize};
 
@@ -93,8 +95,8 @@ pub struct Clues {
     pub numbers: [u32; 2],
     /// Of single records.
     pub records: Vec<u64>,
-    /// Of a record with no times, together with those before it and its datagram's number.
-    pub numbered: Option<u64>,
+    /// Of a record with no times, together with those before it and its datagram's number. It comes with that header's clock.
+    pub numbered: Option<(u64, u32)>,
     pub run: Option<Run>,
     /// Of many records in a row from several senders, less their times. Chance does not repeat these.
     pub series: Vec<(u64, Stamp)>,
@@ -148,4 +150,41 @@ pub enum Stamp {
     Agent(u32, u32),
     /// The second in its header.
     Header(u32),
+}
+
+/// A source at one collector.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Export {
+    pub source: Source,
+    pub collector: NodeName,
+    pub exporter: IpAddr,
+}
+
+/// What two exports have been found to be, by records that could tell copies from parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kinship {
+    pub kind: ExportKind,
+    pub since: Time,
+}
+
+impl Kinship {
+    pub fn overturns(&self, known: Option<&Self>) -> bool {
+        known.is_none_or(|known| known.kind != self.kind && known.since < self.since)
+    }
+}
+
+/// The lesser export of each pair comes first.
+pub type Kinships = BTreeMap<[Export; 2], Kinship>;
+
+/// What a replica has found by comparing exports. It is sent when it changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Comparison {
+    /// The addresses of the routers with several collectors, each with one that it hears and has had the time to compare.
+    pub compared: BTreeSet<(IpAddr, NodeName)>,
+    /// The same, each with a collector that may not get all that another does.
+    pub lesser: BTreeSet<(IpAddr, NodeName)>,
+    /// The plan's collectors that it does not hear.
+    pub unheard: Vec<NodeName>,
+    /// What it knows beyond what is committed.
+    pub findings: Kinships,
 }

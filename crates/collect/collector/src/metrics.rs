@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use floodwall_exporters::{Exporters, Refusal};
 use floodwall_flow::Skip;
+use floodwall_model::Reception;
 use floodwall_model::{ExporterCounters, ExporterHealth, ExporterState, Instant};
 use floodwall_node::Monitor;
 use prometheus_client::collector::Collector;
@@ -52,6 +53,7 @@ pub(crate) struct Metrics {
 #[derive(Serialize)]
 struct Detail<'a> {
     exporters: &'a [ExporterHealth],
+    receptions: std::collections::BTreeMap<std::net::IpAddr, Reception>,
     datagrams: u64,
     socket_drops: u64,
     behind: bool,
@@ -130,8 +132,10 @@ impl Metrics {
         self.shelved.set(outbox.shelved_bytes as i64);
 
         let health = exporters.health();
+        let moved = exporters.moved().map(|address| (address, Reception::MOVED));
         self.monitor.set_detail(&Detail {
             exporters: &health,
+            receptions: moved.chain(health.iter().map(|it| (it.address, it.into()))).collect(),
             datagrams: self.datagrams.get(),
             socket_drops: self.socket_drops.get(),
             behind: self.behind.get() > 0,

@@ -108,6 +108,10 @@ pub enum Denial {
         "an earlier try at this request made the token, which cannot be shown again; revoke it and add another"
     )]
     TokenMade,
+    #[error(
+        "a router would be unheard, since no collector that stays and is not drained is known to get all of its export"
+    )]
+    Unheard,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -3,13 +3,12 @@
 //! A drained node goes on with its job for as long as it runs, and nothing that is counted or blocked depends on a drain. It
 //! only keeps the lead elsewhere, and tells health, hooks and monitoring what to expect.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{NodeName, Role, Time};
+use floodwall_model::{Member, NodeName, Plan, Role, Time};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -24,8 +23,7 @@ const HAND_OVER_EVERY: Duration = Duration::from_secs(5);
 pub struct Drain {
     /// The name of a site, a machine or a node.
     pub target: String,
-    /// Each with the routers that exported to it, which a controller that restarts meanwhile could not learn.
-    pub nodes: BTreeMap<NodeName, BTreeSet<IpAddr>>,
+    pub nodes: BTreeSet<NodeName>,
     pub until: Time,
     pub by: String,
     pub comment: String,
@@ -46,10 +44,10 @@ impl Drains {
 
     /// When a node's last drain runs out, if it is drained.
     pub fn until(&self, node: &str, now: Time) -> Option<Time> {
-        self.in_force(now).filter(|drain| drain.nodes.contains_key(node)).map(|drain| drain.until).max()
+        self.in_force(now).filter(|drain| drain.nodes.contains(node)).map(|drain| drain.until).max()
     }
 
-    /// Two drains that are each safe may not be so together, so one is refused if another has begun since it was `judged`.
+    /// Two drains that are each safe may cost a majority together, so one is refused if another has begun since it was `judged`.
     pub(crate) fn begin(&mut self, drain: Drain, judged: u64, at: Time) -> Result<(), Denial> {
         if judged != self.begun {
             return Err(Denial::OtherDrain);
@@ -60,9 +58,26 @@ impl Drains {
         Ok(())
     }
 
+    /// A drain is of the machines that its nodes were on. Returns the targets of those that a plan leaves with no node.
+    pub(crate) fn follow_plan(&mut self, earlier: &Plan, plan: &Plan, at: Time) -> Vec<String> {
+        let stays =
+            |new: &Member| earlier.members.iter().any(|old| old.name == new.name && host(old) == host(new));
+        let has_moved = |name: &NodeName| plan.members.iter().any(|new| new.name == *name && !stays(new));
+        for drain in self.all.iter_mut().filter(|drain| drain.nodes.iter().any(has_moved)) {
+            Arc::make_mut(drain).nodes.retain(|name| !has_moved(name));
+        }
+        let ended = self.all.extract_if(.., |drain| drain.nodes.is_empty());
+        ended.filter(|drain| at < drain.until).map(|drain| drain.target.clone()).collect()
+    }
+
     pub(crate) fn end(&mut self, target: &str) {
         self.all.retain(|drain| drain.target != target);
     }
+}
+
+/// Its HTTP server's URL, less the scheme and the port.
+fn host(member: &Member) -> Option<&str> {
+    Some(member.http.split_once("://")?.1.rsplit_once(':')?.0)
 }
 
 impl Handle {
@@ -116,7 +131,7 @@ mod tests {
     #[test]
     fn a_drain_runs_out_or_is_replaced_and_is_refused_if_another_came_since_it_was_judged() {
         let drain = |node: &str, until| {
-            let (nodes, (by, comment)) = ([(node.into(), BTreeSet::new())].into(), Default::default());
+            let (nodes, (by, comment)) = ([node.into()].into(), Default::default());
             Drain { target: node.into(), nodes, until: Time(until), by, comment }
         };
         let mut drains = Drains::default();

@@ -7,6 +7,7 @@
 //! A controller that has not caught up hands out nothing committed. If it is the best informed of a majority, it still
 //! judges evidence against what its disk holds, and sends provisional filters.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_consensus::{Leadership, MemberStanding, Stopped, Unavailable};
@@ -14,6 +15,7 @@ use floodwall_model::{Instant, NodeName, Plans, Role};
 use floodwall_node::{Downlink, Event};
 use floodwall_rules::{Command, Context, Decider, PROPOSE_WITHIN, SealKey};
 use floodwall_wire::Message;
+use floodwall_wire::dual::Kinships;
 use floodwall_wire::edge::{EdgeReport, Lacks};
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::rules::Advice;
@@ -30,7 +32,7 @@ use crate::missed::Missed;
 use crate::publisher::{Publisher, Writes};
 use crate::relay::Relay;
 use crate::state::{Change, Proposal, State};
-use crate::{Base, Handle, PackedTexts, dating, drains, restore, startup, strangers};
+use crate::{Base, Handle, PackedTexts, dating, drains, hearing, restore, startup, strangers};
 
 const TICK: Duration = Duration::from_millis(100);
 /// A plan that is due later than this dates from before a step in true time, and is not waited for.
@@ -65,6 +67,7 @@ pub(crate) async fn run(
     let mut dating = Box::pin(dating::date_plans(&handle));
     let mut confirming = Box::pin(restore::confirm_upgrade(&handle));
     let mut handovers = Box::pin(drains::keep_lead_away(&handle));
+    let mut surveys = Box::pin(hearing::keep_recorded(&handle));
     let mut dismissals = std::pin::pin!(strangers::dismiss(&handle).fuse());
     loop {
         let may_act = tokio::select! {
@@ -77,6 +80,7 @@ pub(crate) async fn run(
             never = &mut dating => match never {},
             never = &mut confirming => match never {},
             never = &mut handovers => match never {},
+            never = &mut surveys => match never {},
             () = &mut dismissals => false,
             Ok(()) = driver.state.changed() => driver.handle_state(),
             Ok(()) = driver.standing.changed() => driver.handle_standing(),
@@ -124,6 +128,8 @@ struct Driver {
     shed_at: Option<Instant>,
     accountant: Accountant,
     relay: Relay,
+    /// As the replicas were last sent them.
+    kinships: Option<Arc<Kinships>>,
     /// What it proposes as the leader if the ledger has no key yet.
     seal_key: SealKey,
 }
@@ -152,6 +158,7 @@ impl Driver {
             shed_at: None,
             accountant: Accountant::start(handle.clone()),
             relay: Relay::default(),
+            kinships: None,
             seal_key: SealKey(downlink.env.rng.random()),
             handle,
             downlink,
@@ -228,6 +235,7 @@ impl Driver {
         self.follow_touch();
         self.follow_missed();
         self.follow_shedding();
+        self.publish_kinships();
         self.publish_changes();
         let (env, consensus, leader) = (&self.downlink.env, &self.handle.0.consensus, self.handle.leader());
         self.followed = leader.clone().filter(|leader| leader != self.handle.name());
@@ -307,6 +315,17 @@ impl Driver {
         }
     }
 
+    /// A controller that may block before it has caught up sends what its disk holds.
+    fn publish_kinships(&mut self) {
+        let Some(kinships) = self.own(|state| state.hearing.kinships.clone()) else { return };
+        if self.kinships.replace(kinships.clone()).is_none_or(|sent| sent != kinships) {
+            self.downlink
+                .env
+                .net
+                .broadcast_role(Role::Aggregator, &Message::Kinships(Kinships::clone(&kinships)));
+        }
+    }
+
     fn follow_missed(&mut self) {
         let consensus = &self.handle.0.consensus;
         if self.caught_up && consensus.is_current() {
@@ -361,7 +380,16 @@ impl Driver {
                 self.followed.take_if(|leader| *leader == peer.name);
                 self.accountant.send(Input::LostController(peer.name));
             }
-            Event::Down(peer) => handle.0.queries.handle_down(&peer.name),
+            Event::Up(peer) if peer.role == Role::Aggregator => {
+                self.kinships
+                    .iter()
+                    .for_each(|all| _ = net.send(&peer.name, &Message::Kinships(Kinships::clone(all))));
+            }
+            Event::Down(peer) => {
+                handle.0.queries.handle_down(&peer.name);
+                handle.0.comparisons.remove(&peer.name);
+            }
+            Event::Message(peer, Message::Comparison(it)) => handle.0.comparisons.insert(peer.name, it),
             Event::Message(peer, Message::Answer(answer)) => {
                 handle.0.queries.handle_answer(&peer.name, answer.id, answer.reply);
             }

@@ -115,6 +115,8 @@ pub struct Draft {
     pub(crate) texts: Option<PackedTexts>,
     /// The customers that have defaults and no prefix.
     pub(crate) rowless: BTreeSet<String>,
+    /// The operator has confirmed it, even if it leaves a router unheard.
+    pub allows_removal: bool,
 }
 
 impl Draft {
@@ -125,7 +127,7 @@ impl Draft {
         plan.customers.set_ids(Default::default());
         let meaning = xxh3_64(&postcard::to_stdvec(&plan).expect("every plan has a postcard form"));
         let digest = texts.as_ref().map_or(meaning, PackedTexts::digest);
-        Self { plan, meaning, digest, base, route, rowless, texts }
+        Self { plan, meaning, digest, base, route, rowless, texts, allows_removal: false }
     }
 
     pub fn meaning(&self) -> u64 {

@@ -16,6 +16,7 @@ mod drains;
 mod driver;
 mod files;
 mod handle;
+mod hearing;
 mod holding;
 mod metrics;
 mod missed;
@@ -48,6 +49,7 @@ pub use balancing::keep_balanced;
 pub use drains::{Drain, Drains};
 pub use files::{Base, Draft, Files, PackedTexts, Route};
 pub use handle::{Error, Handle};
+pub use hearing::Unheard;
 pub use holding::{Holder, Holding};
 pub use peers::Peers;
 pub use plans::{Registry, Rejection, Reloaded, Revision};
@@ -67,5 +69,6 @@ pub async fn start(
 
 /// The types that only the converter needs to name.
 pub mod stored {
+    pub use crate::hearing::Hearing;
     pub use crate::state::{Outcome, State};
 }

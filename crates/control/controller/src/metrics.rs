@@ -97,7 +97,7 @@ impl Metrics {
     /// With no plan, it shows none. The label is not `role`, which Prometheus gives the controller's own.
     pub(crate) fn observe_drains(&mut self, drains: &Drains, plan: Option<&Plan>, now: Time) {
         let shown = drains.in_force(now).filter(|_| plan.is_some());
-        let nodes = BTreeSet::from_iter(shown.flat_map(|drain| drain.nodes.keys().cloned()));
+        let nodes = BTreeSet::from_iter(shown.flat_map(|drain| drain.nodes.iter().cloned()));
         if nodes != self.drained_nodes {
             self.drained.clear();
             for it in plan.iter().flat_map(|plan| &plan.members).filter(|it| nodes.contains(&it.name)) {

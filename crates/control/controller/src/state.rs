@@ -1,9 +1,10 @@
 //! What the controllers replicate: the plans, the ledger of rules, the named tokens and the audit log.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use floodwall_consensus::Machine;
-use floodwall_model::{Epoch, Lineage, NodeName, Place, Plans, Role, Time};
+use floodwall_model::{Epoch, Lineage, NodeName, Place, Plan, Plans, Role, Time};
 use floodwall_rules::{Command, Ledger, Origin, Refusal, Rule};
 use floodwall_wire::link::{FolderTokens, Seen, Undated};
 use floodwall_wire::rules::Reached;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::access::{Access, Actor, Deed, Denial, Token};
 use crate::drains::{Drain, Drains};
 use crate::files::{Base, Draft};
+use crate::hearing::{Hearing, News, collectors_of};
 use crate::orders;
 use crate::plans::{Found, Registry, Rejection, Reloaded};
 use crate::repeats::Repeats;
@@ -41,6 +43,8 @@ pub(crate) enum Change {
     Date(Undated),
     /// The replicas have seen no change that the state of an earlier release lacked, so that was no old backup.
     ConfirmUpgrade,
+    /// The leader has found changes in who hears each router.
+    Heard(News),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -77,6 +81,7 @@ pub struct State {
     pub(crate) restored_at: Option<Time>,
     pub(crate) drains: Drains,
     repeats: Repeats,
+    pub(crate) hearing: Hearing,
 }
 
 impl Machine for State {
@@ -86,6 +91,7 @@ impl Machine for State {
     fn apply(&mut self, Proposal { at, change }: Proposal) -> Outcome {
         let (earlier, edits) = (self.registry.dated().cloned(), self.registry.waiting_edits());
         let room = earlier.as_ref().map(|plan| (plan.policy.budget, plan.policy.trusted.len()));
+        let (meaning, newest) = (self.registry.meaning, self.registry.newest().cloned());
         let mut outcome = Outcome::Nothing;
         match change {
             Change::Rules(commands) => outcome = self.command(&commands, at),
@@ -102,6 +108,7 @@ impl Machine for State {
             }
             Change::Date(promised) => self.date(promised, at),
             Change::ConfirmUpgrade => self.registry.holders.unconfirmed_from = None,
+            Change::Heard(news) => self.hearing.apply(news),
             Change::Begin(lineage, is_backup) => self.begin(lineage, is_backup, at),
             Change::Tokens(controller, tokens) => {
                 if self.access.list(tokens) {
@@ -109,6 +116,9 @@ impl Machine for State {
                         .record(Deed::new(&files_of(&controller), "renew-tokens", "operator, read-only"), at);
                 }
             }
+        }
+        if self.registry.meaning != meaning {
+            self.follow_members(newest.as_deref(), at);
         }
         let is_new = earlier.is_none() || self.registry.waiting_edits() < edits;
         if let Some(plan) = self.registry.dated().filter(|_| is_new) {
@@ -160,6 +170,27 @@ impl State {
         self.access.give_names(&names, at);
     }
 
+    fn follow_members(&mut self, earlier: Option<&Plan>, at: Time) {
+        let Some(plan) = self.registry.newest() else { return };
+        // A new cluster's collectors have heard nobody yet, which is not so after a restore with no backup.
+        let collectors = earlier.map(collectors_of).or((self.lineage == Lineage::FIRST).then(BTreeSet::new));
+        self.hearing.follow_plan(collectors.as_ref(), plan);
+        for target in earlier.map(|earlier| self.drains.follow_plan(earlier, plan, at)).unwrap_or_default() {
+            self.access.record(Deed::new(&Actor::controllers(), "end-drain", target), at);
+        }
+    }
+
+    pub(crate) fn retired_by(&self, plan: &Plan) -> BTreeSet<NodeName> {
+        self.registry.newest().map(|newest| &collectors_of(newest) - &collectors_of(plan)).unwrap_or_default()
+    }
+
+    /// Whether every router is still heard without some nodes. It decides drains and retirements alike.
+    fn check_hearing(&self, nodes: &BTreeSet<NodeName>, at: Time) -> Result<(), Denial> {
+        let leaving = self.registry.newest().map(|newest| &collectors_of(newest) & nodes).unwrap_or_default();
+        let unheard = self.hearing.unheard(&leaving, |name| self.drains.until(name, at).is_some());
+        unheard.is_empty().then_some(()).ok_or(Denial::Unheard)
+    }
+
     fn begin_plans(&mut self, at: Time) {
         self.registry.begin_lineage(at);
         self.first_plan = self.registry.version();
@@ -184,6 +215,7 @@ impl State {
         self.restored_at = Some(at);
         // A backup's drains may have been ended since, and would quiet alerts.
         if is_backup {
+            self.hearing.forget_routers();
             for drain in std::mem::take(&mut self.drains).in_force(at) {
                 self.access.record(Deed::new(&by, "end-drain", &drain.target), at);
             }
@@ -288,11 +320,15 @@ impl State {
                 (Outcome::Rules(Ok(rule)), result)
             }
             Request::Reload(draft) => {
+                if !draft.allows_removal && self.registry.accepts(draft.base) {
+                    self.check_hearing(&self.retired_by(&draft.plan), at)?;
+                }
                 let fits = self.check_budget(&draft, at);
                 reloaded(fits.and_then(|()| self.registry.reload(*draft, &deed.by.name, at)))
             }
             Request::BeginDrain(drain, judged) => {
-                let begun = Outcome::Drained(drain.nodes.keys().cloned().collect(), drain.until);
+                self.check_hearing(&drain.nodes, at)?;
+                let begun = Outcome::Drained(drain.nodes.iter().cloned().collect(), drain.until);
                 self.drains.begin(drain, judged, at).map(|()| (begun, None))?
             }
             Request::EndDrain(target) => {

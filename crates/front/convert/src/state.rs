@@ -1,11 +1,14 @@
 //! Today's replicated state, from that of 0.7.0.
 
-use floodwall_controller::stored::{Outcome, State};
+use std::collections::BTreeMap;
+
+use ciborium::Value;
+use floodwall_controller::stored::{Hearing, Outcome, State};
 use floodwall_controller::{Draft, Entry, Route};
 use floodwall_model::Plan;
 use floodwall_rules::Event;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::plan::plan;
 use crate::tables::{decode, encode};
@@ -46,8 +49,10 @@ pub(crate) fn state(mut old: old::State) -> State {
         lineage: old.lineage,
         first_plan: old.first_plan,
         restored_at: old.restored_at,
-        drains: &old.drains,
+        drains: drains(&old.drains),
         repeats: &old.repeats,
+        // No collector's routers are known until it reports them.
+        hearing: Hearing::default(),
     })
 }
 
@@ -71,6 +76,20 @@ fn ledger(old: &Ledger) -> impl Serialize {
     // A pause was in effect from its commit.
     set(&mut ledger, &["tail", "pause_holds_from"], &old.is_paused().then_some(model::Time(0)));
     ledger
+}
+
+/// A drain no longer keeps its nodes' routers.
+fn drains(old: &impl Serialize) -> impl Serialize {
+    #[derive(Serialize, Deserialize)]
+    struct Drains {
+        all: Vec<BTreeMap<String, Value>>,
+        begun: u64,
+    }
+    let mut drains: Drains = tree(old).deserialized().expect("0.7.0's drains are frozen");
+    for nodes in drains.all.iter_mut().filter_map(|drain| drain.get_mut("nodes")) {
+        *nodes = Value::Array(nodes.as_map().into_iter().flatten().map(|(name, _)| name.clone()).collect());
+    }
+    drains
 }
 
 /// The newest plan as its files give it. One that has stood since before 0.6.0 lacks the edges.

@@ -3,6 +3,7 @@
 mod copies;
 mod declared;
 mod export;
+mod facts;
 mod fragments;
 mod moves;
 mod newcomers;
@@ -19,4 +20,5 @@ mod samplers;
 mod seeded;
 mod stand_ins;
 mod unequal;
+mod upkeep;
 mod whole_flows;

@@ -12,6 +12,7 @@ use floodwall_model::{Action, ClassSet, Epoch, Filter, Limit, Limits, Plan, Plan
 use floodwall_node::{Downlink, Event, Monitor, Net, RuleSet};
 use floodwall_sketch::{Breakdown, By, Question, Scope};
 use floodwall_wire::Message;
+use floodwall_wire::dual::{Comparison, Kinships};
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::query::{Part, Query, Reply, Request, Status};
 use tokio::task::JoinHandle;
@@ -28,6 +29,10 @@ pub(crate) struct Rig {
     plans: Plans,
     /// That of the first replica.
     monitor: Monitor,
+    comparison: Comparison,
+    /// What any replica has found. If this rig `gives_kinships`, as a controller would, each gets them as it connects.
+    kinships: Kinships,
+    pub(crate) gives_kinships: bool,
     net: Net,
     sockets: [MemorySocket; 2],
     /// The replicas, and then the collectors.
@@ -53,6 +58,21 @@ pub(crate) fn one_router(exports: &[Export], kind: ExportKind) -> Router {
     Router { other_addresses: addresses.collect(), exports: Some(kind), ..router }
 }
 
+/// One export carries so many hundredths of its limit for a host.
+pub(crate) fn plan_of(members: Vec<floodwall_model::Member>, percent: u64) -> Plan {
+    let [host, wider] = [PPS * 100 / percent, 1 << 30].map(|pps| Limit { pps, bps: u64::MAX });
+    let row = Row {
+        customer: "acme".into(),
+        prefix: "10.0.0.0/16".parse().unwrap(),
+        limits: Limits { host, subnet: wider, prefix: wider, ..Limits::NONE },
+        action: Action::Drop,
+        alert_only: false,
+        by_protocol: false,
+        escalation: Default::default(),
+    };
+    Plan { version: 1, from: 0, customers: vec![row].into(), shards: 1, members, policy: Policy::default() }
+}
+
 fn part_in(reply: Reply) -> Part {
     match reply {
         Reply::Part(part) => part,
@@ -72,25 +92,7 @@ impl Rig {
         let mut members = vec![member("controller", Role::Controller, None)];
         members.extend(COLLECTORS.map(|name| member(name, Role::Collector, None)));
         members.extend(REPLICAS.map(|name| member(name, Role::Aggregator, Some(0))));
-        let [host, wider] = [PPS * 100 / percent, 1 << 30].map(|pps| Limit { pps, bps: u64::MAX });
-        let row = Row {
-            customer: "acme".into(),
-            prefix: "10.0.0.0/16".parse().unwrap(),
-            limits: Limits { host, subnet: wider, prefix: wider, ..Limits::NONE },
-            action: Action::Drop,
-            alert_only: false,
-            by_protocol: false,
-            escalation: Default::default(),
-        };
-        let world = World::new(1, members.clone());
-        let plan = Plan {
-            version: 1,
-            from: 0,
-            customers: vec![row].into(),
-            shards: 1,
-            members,
-            policy: Policy::default(),
-        };
+        let (world, plan) = (World::new(1, members.clone()), plan_of(members, percent));
         let env = world.env("controller");
         let (net, mut controller) = (env.net.clone(), Downlink::new(env));
         let plans = Plans::new(Arc::new(plan));
@@ -117,6 +119,9 @@ impl Rig {
             controller,
             plans,
             monitor,
+            comparison: Comparison::default(),
+            kinships: Kinships::new(),
+            gives_kinships: false,
             net,
             sockets,
             nodes,
@@ -154,13 +159,11 @@ impl Rig {
 
     /// Whether the first replica would let each collector stand in for the other.
     pub(crate) fn stand_ins(&self) -> [bool; 2] {
-        let detail = self.monitor.detail();
-        let (_, lesser) = detail.split_once("lesser_exports").unwrap();
-        COLLECTORS.map(|name| !lesser.contains(&format!("{name:?}")))
+        COLLECTORS.map(|name| self.comparison.lesser.iter().all(|(_, lesser)| **lesser != *name))
     }
 
     pub(crate) fn has_compared_exports(&self) -> bool {
-        self.monitor.detail().contains(r#""has_compared_exports":true"#)
+        self.comparison.compared.len() == COLLECTORS.len()
     }
 
     /// Runs until `ms`, or until a replica answers.
@@ -183,6 +186,15 @@ impl Rig {
                         let known = self.at_most.entry(all.epoch - self.start.1.epoch()).or_insert(u64::MAX);
                         *known = (export.own.sum(ClassSet::ALL) + more).packets.min(*known);
                     }
+                }
+                Ok(Event::Message(replica, Message::Comparison(comparison))) => {
+                    self.kinships.extend(comparison.findings.clone());
+                    if *replica.name == *REPLICAS[0] {
+                        self.comparison = comparison;
+                    }
+                }
+                Ok(Event::Up(peer)) if self.gives_kinships && peer.role == Role::Aggregator => {
+                    self.net.send(&peer.name, &Message::Kinships(self.kinships.clone()));
                 }
                 Ok(_) => {}
                 Err(_) if next == ms => return None,

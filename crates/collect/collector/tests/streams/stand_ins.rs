@@ -64,6 +64,22 @@ async fn a_new_replica_says_that_it_has_compared_the_exports_only_after_some_sec
     let mut rig = Rig::start(&[whole, lesser], 75).await;
     rig.run_until(0).await;
     assert_eq!((rig.has_compared_exports(), rig.stand_ins()), (false, [true, true]));
-    rig.run_until(5000).await;
+    rig.run_until(4000).await;
+    assert!(!rig.has_compared_exports());
+    rig.run_until(7000).await;
     assert_eq!((rig.has_compared_exports(), rig.stand_ins()), (true, [true, false]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_only_now_hears_a_collector_has_not_compared_the_exports() {
+    let whole = Export::new(Ipfix, 0..END);
+    let mut rig = Rig::start(&[whole.clone(), whole.second()], 75).await;
+    rig.world.cut(crate::rig::COLLECTORS[0], crate::rig::REPLICAS[0]);
+    rig.run_until(13_000).await;
+    assert!(!rig.has_compared_exports());
+    rig.world.heal();
+    rig.run_until(17_000).await;
+    assert!(!rig.has_compared_exports());
+    rig.run_until(22_000).await;
+    assert!(rig.has_compared_exports());
 }

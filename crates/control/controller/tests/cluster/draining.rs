@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use floodwall_controller::{Actor, Deed, Drain};
+use floodwall_controller::{Actor, Deed, Drain, Route};
 use floodwall_fakes::Conditions;
 use tokio::time::sleep;
 
@@ -13,7 +13,7 @@ async fn floods_are_blocked_while_a_drained_leader_hands_over_even_if_its_heir_d
         let (delay, jitter) = (Duration::from_millis(40), Duration::from_millis(10));
         cluster.world.set_conditions(Conditions { delay, jitter, loss: 0.0 });
         let [drained, heir, third] = cluster.roles();
-        let (nodes, until) = ([(drained.into(), [].into())].into(), cluster.world.now().plus_ms(3_600_000));
+        let (nodes, until) = ([drained.into()].into(), cluster.world.now().plus_ms(3_600_000));
         let drain =
             Drain { target: drained.into(), nodes, until, by: "operator".into(), comment: String::new() };
         let deed = Deed::new(&Actor { name: "operator".into(), digest: None, key: None }, "drain", drained);
@@ -43,7 +43,7 @@ async fn floods_are_blocked_while_a_drained_leader_hands_over_even_if_its_heir_d
 async fn a_drain_outlasts_a_new_authority_and_a_restore_from_a_backup_ends_it_in_the_audit_log() {
     for from in [None, Some("c0")] {
         let mut cluster = Cluster::running(1).await;
-        let (nodes, until) = ([(EDGE.into(), [].into())].into(), cluster.world.now().plus_ms(3_600_000));
+        let (nodes, until) = ([EDGE.into()].into(), cluster.world.now().plus_ms(3_600_000));
         let drain =
             Drain { target: EDGE.into(), nodes, until, by: "operator".into(), comment: String::new() };
         let controller = &cluster.controllers["c0"];
@@ -57,5 +57,24 @@ async fn a_drain_outlasts_a_new_authority_and_a_restore_from_a_backup_ends_it_in
         assert!(controller.restored_at().is_some());
         assert_eq!(controller.drains().until(EDGE, controller.now()), from.is_none().then_some(until));
         assert_eq!(controller.access(|it| it.log().any(|entry| entry.action == "end-drain")), from.is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_plan_that_moves_a_node_ends_its_drain_and_a_new_key_or_port_does_not() {
+    for (http, is_drained) in [("https://edge:3", true), ("http://elsewhere:2", false)] {
+        let cluster = Cluster::running(1).await;
+        let (nodes, until) = ([EDGE.into()].into(), cluster.world.now().plus_ms(3_600_000));
+        let drain =
+            Drain { target: EDGE.into(), nodes, until, by: "operator".into(), comment: String::new() };
+        let controller = &cluster.controllers["c0"];
+        controller.begin_drain(crate::plans::deed("drain"), drain, &controller.drains()).await.unwrap();
+        let mut plan = crate::harness::plan("acme");
+        let edge = plan.members.last_mut().unwrap();
+        (edge.http, edge.key_generation) = (http.into(), 1);
+        controller.reload(crate::plans::deed("reload"), plan.into(), Route::Checked).await.unwrap();
+        controller.catch_up().await.unwrap();
+        assert_eq!(controller.drains().in_force(controller.now()).count(), usize::from(is_drained));
+        assert_eq!(controller.access(|it| it.log().any(|entry| entry.action == "end-drain")), !is_drained);
     }
 }

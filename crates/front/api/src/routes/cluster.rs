@@ -130,23 +130,13 @@ pub struct Exporter {
 
 impl Exporter {
     pub(super) fn is_live(&self) -> bool {
-        is_live(&self.health)
+        matches!(self.health.state, ExporterState::Live | ExporterState::WarmingUp)
     }
-}
-
-pub(super) fn is_live(export: &ExporterHealth) -> bool {
-    matches!(export.state, ExporterState::Live | ExporterState::WarmingUp)
 }
 
 #[derive(Deserialize)]
 struct Report {
     exporters: Vec<ExporterHealth>,
-}
-
-/// The routers that a collector had when this controller last heard it.
-pub(super) fn last_routers(api: &Api, collector: &NodeName) -> Option<Vec<ExporterHealth>> {
-    let health = api.controller.roster().get(collector)?;
-    Some(serde_json::from_str::<Report>(&health.detail).ok()?.exporters)
 }
 
 /// What the replicas suspect, under each of the two exporters.

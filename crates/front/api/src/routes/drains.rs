@@ -2,21 +2,21 @@
 
 mod safety;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use floodwall_controller::{Actor, Deed};
-use floodwall_model::{NodeName, Role, Time};
+use floodwall_model::{NodeName, Time};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use utoipa::ToSchema;
 
-use super::hearing::{Hearing, routers_of};
 use super::plans::texts::InForce;
-use super::{cluster, json, rules};
+use super::{cluster, hearing, json, rules};
 use crate::offload::offload;
 use crate::{Api, Error};
 
@@ -40,7 +40,7 @@ impl From<&floodwall_controller::Drain> for Drain {
     fn from(
         floodwall_controller::Drain { target, nodes, until, by, comment }: &floodwall_controller::Drain,
     ) -> Self {
-        let nodes = nodes.keys().cloned().collect();
+        let nodes = nodes.iter().cloned().collect();
         Self { target: target.clone(), nodes, until: *until, by: by.clone(), comment: comment.clone() }
     }
 }
@@ -96,20 +96,11 @@ pub(super) async fn begin(
     let (target, names) = resolve(&api, target).await?;
     let others = api.controller.drains();
     let refusal = |why: &str| Error::Refused(format!("{target} cannot be drained: {why}"));
-    let is_collector =
-        |name: &NodeName| api.plan().is_ok_and(|it| it.with_role(Role::Collector).any(|it| it.name == *name));
-    let hearing = match names.iter().any(is_collector) {
-        true => Hearing::assured(&api, |name| names.contains(name)).await.map_err(|why| refusal(&why))?,
-        false => Hearing::default(),
-    };
+    let leaving = BTreeSet::from_iter(names.iter().cloned());
+    let unheard = api.controller.unheard_without(&leaving).await;
     let Json(status) = cluster::status(State(api.clone())).await;
-    let leaving = status.nodes.iter().filter(|node| names.contains(&node.name));
-    let routers = |node: &cluster::Node| match node.role {
-        Role::Collector => routers_of(&api, &node.name),
-        _ => Some(Default::default()),
-    };
-    let leaving = safety::Leaving::from_iter(leaving.map(|node| (node.name.clone(), routers(node))));
-    let objections = safety::objections(&status.nodes, &leaving, &hearing);
+    let mut objections = safety::objections(&status.nodes, &leaving);
+    objections.extend(hearing::objections(&unheard));
     if !objections.is_empty() {
         return Err(refusal(&objections.join("; ")));
     }
@@ -119,9 +110,8 @@ pub(super) async fn begin(
         comment: comment.clone(),
         ..Deed::new(&actor, "drain", format!("{target} for {expires_in_s} s"))
     };
-    let nodes = leaving.into_iter().map(|(name, routers)| (name, routers.unwrap_or_default())).collect();
     let until = status.now.plus_ms(1000 * i64::from(expires_in_s));
-    let new = floodwall_controller::Drain { target, nodes, until, by, comment };
+    let new = floodwall_controller::Drain { target, nodes: leaving, until, by, comment };
     let mut drain = Drain::from(&new);
     (drain.nodes, drain.until) = api.controller.begin_drain(deed, new, &others).await?;
     let moved = async {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::cluster::{self, Exporter, Node, Status};
-use super::hearing::{Hearing, routers_of};
+use super::hearing::Hearing;
 use crate::offload::offload;
 use crate::{Api, advice};
 
@@ -194,8 +194,10 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
     let heard = Hearing::of(api, exporters);
     let (covered, alone): (Vec<_>, Vec<_>) =
         with_role(Role::Collector).filter(|it| !it.ready).partition(|node| {
-            let routers =
-                routers_of(api, &node.name).filter(|it| !is_undrained(node) || (!node.up && !it.is_empty()));
+            let routers = api
+                .controller
+                .routers_of(&node.name)
+                .filter(|it| !is_undrained(node) || (!node.up && !it.is_empty()));
             routers.is_some_and(|all| all.into_iter().all(|it| heard.has(it)))
         });
     add(

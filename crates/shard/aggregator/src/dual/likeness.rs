@@ -234,6 +234,15 @@ impl Votes {
         self.overlap.is_beyond_chance() && other_way.overlap.is_beyond_chance()
     }
 
+    pub(super) fn has_missed(self) -> bool {
+        self.missed > 0
+    }
+
+    /// Passes over the parcels so far.
+    pub(super) fn abstain(&mut self, ours: &Prints) {
+        self.tried_through = ours.serial;
+    }
+
     pub(super) fn has_found(self) -> bool {
         self.found > 0
     }

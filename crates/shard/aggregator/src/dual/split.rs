@@ -2,12 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::time::Duration;
 
 use floodwall_alarm::Feed;
-use floodwall_model::NodeName;
+use floodwall_wire::dual::Comparison;
 
 use super::likeness::Likeness;
 use super::receivers::{PRESENCE, Receivers};
+
+/// Two exports are compared for as long as a new one warms up.
+pub(crate) const COMPARED_AFTER: Duration = Duration::from_secs(5);
 
 /// Whose export a feed is.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -17,9 +21,9 @@ enum Router {
 }
 
 impl Receivers {
-    /// The exports whose collector has no whole copy of some other feed of their router. A feed counts however young or sparse
-    /// it is, until it has moved or is forgotten.
-    pub(super) fn lesser_exports(&self) -> BTreeSet<(IpAddr, NodeName)> {
+    /// An export is lesser if its collector has no whole copy of some other feed of its router. A feed counts however young or
+    /// sparse it is, until it has moved or is forgotten.
+    pub(super) fn comparison(&self, is_compared: impl Fn(Feed) -> bool) -> Comparison {
         let mut routers = BTreeMap::<_, Vec<_>>::new();
         for (feed, receiver) in self.all.iter().filter(|(feed, _)| !self.has_moved(**feed)) {
             let Some(exporter) = receiver.exporter else { continue };
@@ -27,8 +31,11 @@ impl Receivers {
                 if feed.is_declared() { Router::Declared { kin: feed.kin } } else { Router::At(exporter) };
             routers.entry(router).or_default().push((*feed, exporter));
         }
-        let mut lesser = BTreeSet::new();
-        for feeds in routers.values() {
+        let mut comparison = Comparison::default();
+        let export = |(feed, exporter): &(Feed, IpAddr)| (*exporter, self.all[feed].rank.1.clone());
+        for feeds in
+            routers.values().filter(|feeds| feeds.iter().any(|(it, _)| it.collector != feeds[0].0.collector))
+        {
             let is_at = |collector, feed: Feed| {
                 feed.collector == collector
                     || self
@@ -38,9 +45,10 @@ impl Receivers {
             let mut collectors = BTreeSet::from_iter(feeds.iter().map(|(feed, _)| feed.collector));
             collectors.retain(|collector| !feeds.iter().all(|(feed, _)| is_at(*collector, *feed)));
             let theirs = feeds.iter().filter(|(feed, _)| collectors.contains(&feed.collector));
-            lesser.extend(theirs.map(|(feed, exporter)| (*exporter, self.all[feed].rank.1.clone())));
+            comparison.lesser.extend(theirs.map(export));
+            comparison.compared.extend(feeds.iter().filter(|(feed, _)| is_compared(*feed)).map(export));
         }
-        lesser
+        comparison
     }
 
     /// Feeds that this shard cannot compare pass once they have had the time to show a difference, and have shown none.

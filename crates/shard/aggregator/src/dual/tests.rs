@@ -333,7 +333,7 @@ fn finds_a_copy_among_400_routers(late: u64, lasts: u64, one_in: u64) -> bool {
             links.add(
                 Feed::new(source, 0),
                 &clues,
-                |_| true,
+                (|_| true, |_| false),
                 Instant::default() + Duration::from_secs(second),
             );
         }
@@ -386,7 +386,7 @@ fn copies_that_are_five_minutes_late_are_found_within_a_third_of_a_second() {
                 links.add(
                     Feed::new(source, 0),
                     &tick_of(source, router, (ms, late)),
-                    |_| true,
+                    (|_| true, |_| false),
                     Instant(ms * 1000),
                 );
             }
@@ -443,7 +443,7 @@ fn order_does_not_link_two_feeds_that_have_had_one_series_at_different_times() {
                 series: vec![(hash, stamp)],
                 singles: Vec::new(),
             };
-            links.add(feed, &clues, |_| true, Instant(0));
+            links.add(feed, &clues, (|_| true, |_| false), Instant(0));
         }
         links.are_linked(feeds[0], feeds[1])
     });
@@ -462,7 +462,7 @@ fn a_router_is_split_if_one_of_its_collectors_has_no_copy_of_one_of_its_feeds() 
             let (feed, name) = (Feed::new(source, collector), format!("collector-{collector}").into());
             receivers.add_clues(feed, &name, &clues, Instant(second * 1_000_000));
         }
-        !receivers.lesser_exports().is_empty()
+        !receivers.comparison(|_| true).lesser.is_empty()
     };
     let is_split = |feeds: &[_]| is_split_after(12, feeds);
     assert!(!is_split(&[(1, 0), (2, 0)]) && !is_split(&[(1, 0), (1, 1)]));

@@ -17,8 +17,6 @@ use crate::{Now, minute_of};
 
 /// A running collector has reached a new replica by then.
 const CONNECTS_WITHIN: Duration = Duration::from_secs(6);
-/// A new replica compares the exports for as long as a new export warms up.
-const COMPARES_FOR: Duration = Duration::from_secs(5);
 /// The last parcels of a replay have been counted or left out by then.
 const PARCELS_WAIT: Duration = Duration::from_secs(2);
 /// A minute gives up on a replay that has stood still for this long, as when a collector has lost some of its deltas.
@@ -33,14 +31,6 @@ impl Replica {
     pub fn handle_were_saved(&mut self, minutes: RangeSet<Epoch>) {
         self.were_saved.extend(minutes);
         self.were_saved.remove(minute_of(self.started.time.epoch())..Epoch::MAX);
-    }
-
-    /// Until then [`Self::lesser_exports`] may lack any, since it has only just begun to hear some collector.
-    pub fn has_compared_exports(&self, now: Now) -> bool {
-        let has_waited = now.instant - self.started.instant >= CONNECTS_WITHIN + COMPARES_FOR;
-        let mut heard =
-            self.collectors_of(now.time.epoch() - 59).map(|id| self.streams.heard_for(id, now.instant));
-        heard.all(|time| time.map_or(has_waited, |time| time >= COMPARES_FOR))
     }
 
     /// The plan's collectors that it does not hear.

@@ -147,18 +147,3 @@ async fn a_collector_that_returns_on_an_older_disk_may_have_completed_a_window_t
     });
     assert!(matches!(reply.await, Reply::Unavailable(_)));
 }
-
-#[tokio::test(start_paused = true)]
-async fn a_replica_that_only_now_hears_a_collector_has_not_compared_the_exports() {
-    let mut shard = Shard::start().await;
-    let has_compared = |shard: &Shard| shard.monitor("a").detail().contains(r#""has_compared_exports":true"#);
-    let reaches = std::mem::take(&mut shard.collectors[0].reaches);
-    shard.restart("a");
-    shard.run(13.0).await;
-    assert!(has_compared(&shard));
-    shard.collectors[0].reaches = reaches;
-    shard.run(2.0).await;
-    assert!(!has_compared(&shard));
-    shard.run(5.0).await;
-    assert!(has_compared(&shard));
-}

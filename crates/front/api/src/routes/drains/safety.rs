@@ -1,19 +1,14 @@
-//! Whether the cluster can do without some nodes, beside those that are down or drained already.
+//! Whether the cluster keeps its majorities without some nodes, beside those that are down or drained already.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 
 use floodwall_model::{NodeName, Role};
 
 use crate::routes::cluster::Node;
-use crate::routes::hearing::Hearing;
 use crate::routes::present::some_of;
 
-/// Each node that would stop, with the routers that export to it, if those are known.
-pub(super) type Leaving = BTreeMap<NodeName, Option<BTreeSet<IpAddr>>>;
-
-pub(super) fn objections(nodes: &[Node], leaving: &Leaving, hearing: &Hearing) -> Vec<String> {
-    let leaves = |node: &Node| leaving.contains_key(&node.name);
+pub(super) fn objections(nodes: &[Node], leaving: &BTreeSet<NodeName>) -> Vec<String> {
+    let leaves = |node: &Node| leaving.contains(&node.name);
     let staying = nodes.iter().filter(|node| node.ready && node.drained_until.is_none() && !leaves(node));
     let staying = BTreeSet::from_iter(staying.map(|node| &node.name));
     let (mut objections, mut quorums) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
@@ -37,25 +32,13 @@ pub(super) fn objections(nodes: &[Node], leaving: &Leaving, hearing: &Hearing) -
             ));
         }
     }
-    for (collector, routers) in leaving {
-        let Some(routers) = routers else {
-            objections.push(format!("this controller has not heard which routers export to {collector}"));
-            continue;
-        };
-        let unheard = Vec::from_iter(
-            routers.iter().filter(|it| !hearing.collectors(**it).any(|other| staying.contains(other))),
-        );
-        if !unheard.is_empty() {
-            objections.push(format!("without {collector}, no collector would hear {}", some_of(&unheard)));
-        }
-    }
     objections
 }
 
 /// No node stands in for an enforcer, so refusing would mean that none could ever be drained.
-pub(super) fn edges_left_behind(nodes: &[Node], leaving: &Leaving) -> Option<String> {
+pub(super) fn edges_left_behind(nodes: &[Node], leaving: &BTreeSet<NodeName>) -> Option<String> {
     let enforcers = nodes.iter().filter(|node| node.role == Role::Enforcer).map(|node| &node.name);
-    let names = Vec::from_iter(enforcers.filter(|name| leaving.contains_key(*name)));
+    let names = Vec::from_iter(enforcers.filter(|name| leaving.contains(*name)));
     (!names.is_empty()).then(|| {
         format!("a stopped enforcer's edge keeps its filters and blocks no new flood: {}", some_of(&names))
     })
@@ -67,7 +50,7 @@ mod tests {
 
     use super::*;
 
-    /// Controllers `a` to `c`, replicas `k` to `m`, and collectors `x` and `y`, which both hear one router.
+    /// Controllers `a` to `c`, replicas `k` to `m`, and collectors `x` and `y`.
     fn objections_to(leaving: &str, drained: &str, down: &str) -> Vec<String> {
         let roles = [("abc", "controller", None), ("klm", "aggregator", Some(0)), ("xy", "collector", None)];
         let nodes = roles.into_iter().flat_map(|(names, role, shard)| {
@@ -77,26 +60,21 @@ mod tests {
             })
         });
         let nodes: Vec<Node> = serde_json::from_value(nodes.collect()).unwrap();
-        let router = IpAddr::from([192, 0, 2, 1]);
-        let leaving = leaving
-            .chars()
-            .map(|it| (it.to_string().into(), Some(BTreeSet::from_iter((it >= 'x').then_some(router)))));
-        objections(&nodes, &leaving.collect(), &Hearing([(router, ["x".into(), "y".into()].into())].into()))
+        objections(&nodes, &leaving.chars().map(|it| it.to_string().into()).collect())
     }
 
     #[test]
-    fn nodes_that_are_drained_or_down_count_towards_no_majority_and_hear_no_router() {
+    fn nodes_that_are_drained_or_down_count_towards_no_majority() {
         for (leaving, drained, down) in [("akx", "", ""), ("akx", "akx", "akx"), ("x", "k", "l")] {
             assert_eq!(objections_to(leaving, drained, down), [""; 0]);
         }
         assert_eq!(objections_to("a", "k", "l").len(), 1);
-        assert_eq!(objections_to("abxy", "", "").len(), 3);
+        assert_eq!(objections_to("abxy", "", "").len(), 1);
         assert_eq!(
             objections_to("akx", "by", "m"),
             [
                 "the controllers would have no majority without a, b (drained)",
                 "shard 0 would have no majority without k, m (not serving)",
-                "without x, no collector would hear 192.0.2.1",
             ]
         );
     }

@@ -163,6 +163,7 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
         removal.map_or(Ok(()), |removal| Err(unconfirmed(&removal)))?;
         check_routers(&api, &draft).await?;
     }
+    draft.allows_removal = query.allow_removal;
     let action = if draft.route == Route::Forced { "forced-reload" } else { "reload" };
     let alert_only = draft.plan().policy.alert_only;
     let subject = match differences.total() {

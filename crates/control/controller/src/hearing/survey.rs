@@ -1,0 +1,215 @@
+//! What the collectors and the replicas now say of each export, held against the record.
+//!
+//! A proof needs every shard to have compared two exports while it heard both. It then stands until something refutes it, so
+//! it outlasts the silence of either collector.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use floodwall_model::routers::ExportKind;
+use floodwall_model::{ExporterState, NodeName, Plan, Reception};
+use floodwall_wire::dual::{Comparison, Export, Kinships};
+
+use super::{Hearing, News, StandIns};
+
+/// A collector that starts on an empty disk has been given its routers back by then.
+const RECOLLECTED_MS: i64 = 5_000;
+/// One that has not named a router for as long as a silent one is awaited has lost it for good.
+const GONE_MS: i64 = 600_000;
+
+/// A collector's last report.
+pub(super) struct Report {
+    /// For how long it has been connected and serving, if it is.
+    pub(super) up_for_ms: Option<i64>,
+    pub(super) routers: BTreeMap<IpAddr, Reception>,
+}
+
+/// Whether one collector gets all that another does of a router. The best that any of its addresses gets holds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Verdict {
+    Refuted,
+    Unknown,
+    Proved,
+}
+
+pub(super) struct Survey {
+    plan: Arc<Plan>,
+    reports: BTreeMap<NodeName, Report>,
+    /// Those of each shard's connected replicas.
+    shards: Vec<Vec<Arc<Comparison>>>,
+    /// The collectors that report each address.
+    receivers: BTreeMap<IpAddr, Vec<NodeName>>,
+    /// For each address of a declared router, those whose export can stand for its own.
+    declared: BTreeMap<IpAddr, Vec<IpAddr>>,
+}
+
+impl Survey {
+    pub(super) fn new(
+        plan: Arc<Plan>,
+        reports: BTreeMap<NodeName, Report>,
+        comparisons: &BTreeMap<NodeName, Arc<Comparison>>,
+    ) -> Self {
+        let of_shard =
+            |shard| plan.replicas(shard).filter_map(|it| comparisons.get(&it.name)).cloned().collect();
+        let mut receivers = BTreeMap::<_, Vec<_>>::new();
+        for (name, report) in &reports {
+            report.routers.keys().for_each(|router| receivers.entry(*router).or_default().push(name.clone()));
+        }
+        let declared = plan.policy.exporters.routers.iter().filter_map(|it| Some((it, it.exports?)));
+        let declared = declared.flat_map(|(router, kind)| {
+            let copies = Vec::from_iter(router.addresses().filter(|_| kind == ExportKind::Copies));
+            router.addresses().map(move |address| (address, copies.clone()))
+        });
+        Self {
+            shards: (0..plan.shards).map(of_shard).collect(),
+            declared: declared.collect(),
+            receivers,
+            reports,
+            plan,
+        }
+    }
+
+    /// What the leader should commit.
+    pub(super) fn news(&self, record: &Hearing) -> News {
+        let mut news = News { based_on: record.version, ..News::default() };
+        for (name, report) in &self.reports {
+            let known = record.collectors.get(name);
+            if known.is_none() && report.up_for_ms < Some(RECOLLECTED_MS) {
+                continue;
+            }
+            let recorded = known.into_iter().flat_map(|it| it.keys());
+            let routers = BTreeSet::from_iter(recorded.chain(report.routers.keys()).copied());
+            let changes = BTreeMap::from_iter(routers.into_iter().filter_map(|router| {
+                let old = known.and_then(|it| it.get(&router));
+                let new = (!self.has_left(report, router, old.is_some()))
+                    .then(|| self.stand_ins(name, router, old));
+                (new.as_ref() != old).then_some((router, new))
+            }));
+            if known.is_none() || !changes.is_empty() {
+                news.collectors.insert(name.clone(), changes);
+            }
+        }
+        News { kinships: self.findings(record), ..news }
+    }
+
+    /// The record with only the stand-ins that can be relied on at this moment, and with the routers that it has yet to get.
+    pub(super) fn doubt(&self, record: &Hearing) -> Hearing {
+        let mut doubted = record.clone();
+        for (name, routers) in &mut doubted.collectors {
+            let routers = Arc::make_mut(routers);
+            let reported = self.reports.get(name).into_iter().flat_map(|it| &it.routers);
+            for (router, _) in reported.filter(|(_, it)| it.state != ExporterState::Gone) {
+                routers.entry(*router).or_default();
+            }
+            for (router, stand_ins) in routers {
+                stand_ins.retain(|other| self.is_reliable(name, *router, other));
+            }
+        }
+        doubted
+    }
+
+    /// Whether waiting a few seconds could change what is recorded of a collector's router.
+    pub(super) fn may_change(
+        &self,
+        name: &NodeName,
+        router: IpAddr,
+        stays: impl Fn(&NodeName) -> bool,
+    ) -> bool {
+        let mut others =
+            self.others(name, router).into_iter().filter(|other| stays(other) && self.serves(other));
+        others.any(|other| self.verdict(name, router, &other) != Verdict::Refuted)
+            || self.reports.get(name).is_some_and(|it| self.has_left(it, router, true))
+    }
+
+    fn has_left(&self, report: &Report, router: IpAddr, is_recorded: bool) -> bool {
+        match report.routers.get(&router) {
+            Some(it) => it.state == ExporterState::Gone && (report.up_for_ms.is_some() || !is_recorded),
+            None => report.up_for_ms >= Some(GONE_MS) || self.plan.policy.exporters.admit(router).is_none(),
+        }
+    }
+
+    fn stand_ins(&self, name: &NodeName, router: IpAddr, old: Option<&StandIns>) -> StandIns {
+        let was = |other: &NodeName| old.is_some_and(|it| it.contains(other));
+        let mut all = self.others(name, router);
+        all.extend(old.into_iter().flatten().cloned());
+        all.retain(|other| match self.verdict(name, router, other) {
+            Verdict::Unknown => was(other),
+            verdict => verdict == Verdict::Proved,
+        });
+        all
+    }
+
+    /// The addresses whose export can stand for a router's.
+    fn addresses(&self, router: IpAddr) -> Vec<IpAddr> {
+        self.declared.get(&router).cloned().unwrap_or_else(|| vec![router])
+    }
+
+    fn others(&self, name: &NodeName, router: IpAddr) -> StandIns {
+        let receivers = self.addresses(router).into_iter().filter_map(|it| self.receivers.get(&it));
+        receivers.flatten().filter(|other| *other != name).cloned().collect()
+    }
+
+    /// What a running collector says of an export.
+    fn reception(&self, name: &NodeName, router: IpAddr) -> Option<&Reception> {
+        self.reports.get(name).filter(|it| it.up_for_ms.is_some())?.routers.get(&router)
+    }
+
+    fn verdict(&self, name: &NodeName, router: IpAddr, other: &NodeName) -> Verdict {
+        let own = self.reception(name, router).filter(|it| it.state == ExporterState::Live);
+        let by_address = |address| {
+            let (ours, theirs) = ((router, name.clone()), (address, other.clone()));
+            let mut all = self.shards.iter().flatten();
+            if all.any(|it| it.lesser.contains(&theirs) && it.compared.contains(&theirs)) {
+                return Verdict::Refuted;
+            }
+            let is_compared = |it: &Comparison| it.compared.contains(&ours) && it.compared.contains(&theirs);
+            match (own, self.reception(other, address)) {
+                (_, Some(it)) if it.state == ExporterState::Gone => Verdict::Refuted,
+                (None, _) | (_, None) => Verdict::Unknown,
+                (_, Some(it)) if it.state == ExporterState::WarmingUp => Verdict::Unknown,
+                (_, Some(it)) if it.state == ExporterState::Silent || !it.is_readable => Verdict::Refuted,
+                (Some(own), Some(it)) if own.records_per_second > 1 && it.records_per_second == 0 => {
+                    Verdict::Refuted
+                }
+                // The replicas know nothing of an export that has only counters or templates.
+                (Some(own), _) if own.is_readable && !own.has_had_records => Verdict::Proved,
+                _ if self.do_most_of_each_shard(is_compared) => Verdict::Proved,
+                _ => Verdict::Unknown,
+            }
+        };
+        self.addresses(router).into_iter().map(by_address).max().unwrap_or(Verdict::Refuted)
+    }
+
+    /// Whether a recorded stand-in gets the export now. While the first collector is busy with it, the proof must be fresh.
+    fn is_reliable(&self, name: &NodeName, router: IpAddr, other: &NodeName) -> bool {
+        let is_whole = |address| {
+            self.reception(other, address).is_some_and(|it| it.state == ExporterState::Live && it.is_readable)
+                && self.shards.iter().flatten().all(|it| !it.lesser.contains(&(address, other.clone())))
+        };
+        let is_busy = self.reception(name, router).is_some_and(|it| it.records_per_second > 0);
+        self.serves(other)
+            && self.addresses(router).into_iter().any(is_whole)
+            && self.verdict(name, router, other) >= if is_busy { Verdict::Proved } else { Verdict::Unknown }
+    }
+
+    fn serves(&self, collector: &NodeName) -> bool {
+        self.reports.get(collector).is_some_and(|it| it.up_for_ms.is_some())
+            && self.do_most_of_each_shard(|it| !it.unheard.contains(collector))
+    }
+
+    fn do_most_of_each_shard(&self, holds: impl Fn(&Comparison) -> bool) -> bool {
+        self.shards.iter().all(|replicas| 2 * replicas.iter().filter(|it| holds(it)).count() > replicas.len())
+    }
+
+    /// The latest finding on each pair of recorded exports, where that overturns the record's.
+    fn findings(&self, record: &Hearing) -> Kinships {
+        let is_recorded = |it: &Export| {
+            record.collectors.get(&it.collector).is_some_and(|all| all.contains_key(&it.exporter))
+        };
+        let mut all = Vec::from_iter(self.shards.iter().flatten().flat_map(|it| &it.findings));
+        all.retain(|(pair, fact)| pair.iter().all(is_recorded) && fact.overturns(record.kinships.get(*pair)));
+        all.sort_by_key(|(_, fact)| fact.since);
+        all.into_iter().map(|(pair, fact)| (pair.clone(), *fact)).collect()
+    }
+}
