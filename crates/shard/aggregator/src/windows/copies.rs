@@ -104,7 +104,17 @@ impl Windows {
         let is_better = match own.status {
             Status::Complete if !is_revision => copy.complete && is_outvoted,
             Status::Complete => copy.complete && own.total != theirs.total && own.total.within(theirs.total),
-            _ => copy.complete || has_restarted || lacks_nothing_of(&theirs, own),
+            _ if copy.complete || has_restarted => true,
+            // A window that has been copied takes no more parcels, so one that has all of the copy's counts takes only its closes.
+            _ if lacks_nothing_of(own, &theirs) => {
+                for (stream, contribution) in &theirs.contributions {
+                    if let Some((sequence, close)) = contribution.close.clone() {
+                        own.add_close(*stream, sequence, close, now.instant);
+                    }
+                }
+                false
+            }
+            _ => lacks_nothing_of(&theirs, own),
         };
         if is_better {
             own.revised = theirs.revised || is_revision;
