@@ -34,6 +34,7 @@ mod sift;
 mod span;
 mod stream;
 mod succession;
+mod tallies;
 mod timeline;
 mod twins;
 mod usual;

@@ -25,11 +25,18 @@ pub(crate) struct Numbers {
     pub(crate) overtaken: bool,
     pub(crate) has_templates: bool,
     format: Format,
+    /// Its header's time of day and uptime.
+    times: (Option<i64>, Option<u32>),
     /// Its flow, options and template records, if all could be counted.
     records: Option<[u32; 3]>,
 }
 
 impl Numbers {
+    /// Its header's finest clock.
+    pub(crate) fn clock_ms(&self) -> u32 {
+        self.times.1.unwrap_or(self.times.0.unwrap_or(0) as u32)
+    }
+
     #[inline]
     pub(crate) fn of(datagram: &Datagram, overtaken: bool) -> Self {
         let records = [datagram.flow_records, datagram.options_records, datagram.template_records];
@@ -40,6 +47,7 @@ impl Numbers {
             overtaken,
             has_templates: datagram.template_records > 0,
             format,
+            times: (datagram.header.unix_ms, datagram.header.uptime_ms),
             records: datagram.is_counted().then_some(records),
         }
     }

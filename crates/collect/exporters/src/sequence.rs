@@ -9,9 +9,12 @@
 
 use std::collections::VecDeque;
 
+use floodwall_wire::tally::Loss;
+
 use crate::gaps::{Lack, Reason};
 use crate::numbering::{Numbering, Numbers};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
+use crate::tallies::Tallies;
 
 /// Steps in a row that prove the rule.
 const PROOF: u32 = 24;
@@ -99,6 +102,9 @@ pub(crate) struct Sequence {
     last_arrived: Ms,
     last_sent: Ms,
     holes: VecDeque<Hole>,
+    pub(crate) tallies: Tallies,
+    /// How many numbers it has lately received in a second.
+    per_second: f32,
     /// The earliest sending time whose lack has changed since it was last asked for.
     changed_from: Option<Ms>,
 }
@@ -120,6 +126,8 @@ impl Sequence {
             last_arrived: arrived,
             last_sent: LONG_AGO,
             holes: VecDeque::new(),
+            tallies: Tallies::default(),
+            per_second: 1.0,
             changed_from: None,
         }
     }
@@ -199,6 +207,10 @@ impl Sequence {
             self.fill(numbers, sent);
             return;
         }
+        match order {
+            Order::Next => self.tally(numbers, sent),
+            _ => self.tallies = Tallies::default(),
+        }
         let between = Span::between(self.last_sent, sent.to);
         if let Some(last) = self.last {
             self.step(&last, numbers, order, between, per_second);
@@ -207,6 +219,17 @@ impl Sequence {
         self.may_lack_template = !numbers.has_templates && (self.may_lack_template || number != self.next);
         self.next = number.wrapping_add(step.unwrap_or(0));
         (self.last, self.last_arrived, self.last_sent) = (Some(*numbers), arrived, sent.from);
+        self.per_second = per_second;
+    }
+
+    fn tally(&mut self, numbers: &Numbers, sent: Span) {
+        let (number, step) = self.range(numbers);
+        self.tallies.add(numbers.clock_ms(), (number, step.unwrap_or(0)), sent);
+    }
+
+    /// Takes a replica's word on how many numbers no collector has received.
+    pub(crate) fn handle_loss(&mut self, loss: Loss) {
+        self.changed_from = self.changed_from.into_iter().chain(self.tallies.handle_loss(loss)).min();
     }
 
     fn step(&mut self, last: &Numbers, numbers: &Numbers, order: Order, sent: Span, per_second: f32) {
@@ -293,6 +316,7 @@ impl Sequence {
         let (number, step) = self.range(numbers);
         let Some(index) = self.holes.iter().rposition(|hole| hole.holds(number)) else { return };
         let Some(hole) = self.holes.remove(index) else { return };
+        self.tally(numbers, sent);
         self.changed_from = Some(self.changed_from.map_or(hole.sent.from, |from| from.min(hole.sent.from)));
         let before = number.wrapping_sub(hole.first);
         let filled = step.unwrap_or(0);
@@ -322,7 +346,7 @@ impl Sequence {
         let lost = self.holes.iter_mut().filter(ripe).map(|hole| std::mem::take(&mut hole.unreported));
         let lost = lost.map(u64::from).sum();
         self.holes.retain(|hole| hole.sent.to >= keep_from);
-        lost
+        self.tallies.take_lost(now, keep_from).unwrap_or(lost)
     }
 
     pub(crate) fn take_changed_from(&mut self) -> Option<Ms> {
@@ -331,13 +355,19 @@ impl Sequence {
 
     /// Adds what is missing of the datagrams sent in `sent`.
     pub(crate) fn lack(&self, sent: Span, lack: &mut Lack) {
+        let mut lost = None;
         for hole in self.holes.iter().filter(|hole| hole.sent.overlaps(sent)) {
             match hole.kind {
-                Kind::Lost => lack.add(Reason::SequenceGap, hole.part),
+                Kind::Lost => *lost.get_or_insert(0.0) += hole.part,
                 Kind::Restart => lack.add(Reason::Restart, hole.part),
                 Kind::Senseless => lack.add(Reason::NoSequence, hole.part),
                 Kind::Uncounted => {}
             }
+        }
+        match lost.map(|part| (part, self.tallies.lost_in(sent))) {
+            None | Some((_, Some(0))) => {}
+            Some((_, Some(numbers))) => lack.add(Reason::SequenceGap, numbers as f32 / self.per_second),
+            Some((part, None)) => lack.add(Reason::SequenceGap, part),
         }
     }
 }

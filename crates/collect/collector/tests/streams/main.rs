@@ -1,5 +1,6 @@
 //! Routers' datagrams through real collectors to real replicas.
 
+mod balanced;
 mod copies;
 mod declared;
 mod export;

@@ -49,6 +49,8 @@ pub(crate) struct Rig {
     pub(crate) peak: (u64, i64),
     /// The lowest upper end that any replica has given each second's packets.
     pub(crate) at_most: BTreeMap<i64, u64>,
+    /// The part of a flood that each second may lack, as it was last read.
+    pub(crate) lacking: BTreeMap<i64, Option<f32>>,
 }
 
 pub(crate) fn one_router(exports: &[Export], kind: ExportKind) -> Router {
@@ -132,6 +134,7 @@ impl Rig {
             classes: ClassSet::NONE,
             peak: (0, 0),
             at_most: BTreeMap::new(),
+            lacking: BTreeMap::new(),
         }
     }
 
@@ -182,6 +185,7 @@ impl Rig {
                     let packets = all.readings.iter().map(|it| it.export.own.sum(ClassSet::ALL).packets);
                     self.peak = self.peak.max((packets.max().unwrap_or(0), all.epoch - self.start.1.epoch()));
                     for export in all.readings.iter().map(|it| &it.export) {
+                        self.lacking.insert(all.epoch - self.start.1.epoch(), export.lacking);
                         let Some(more) = export.more else { continue };
                         let known = self.at_most.entry(all.epoch - self.start.1.epoch()).or_insert(u64::MAX);
                         *known = (export.own.sum(ClassSet::ALL) + more).packets.min(*known);

@@ -1,9 +1,11 @@
 //! A datagram's way in: to its exporter and stream, past the check for copies, and through the decoder.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
 use floodwall_flow::{Header, StreamId};
 use floodwall_model::Instant;
+use floodwall_wire::tally::{Loss, StreamKey, Tally};
 
 use super::{Exporters, Flows, MAX_EXPORTERS, MAX_STREAMS, Refusal, TEMPLATES_LAST, ms};
 use crate::duplicates::Seen;
@@ -147,6 +149,24 @@ impl Exporters {
     /// The sequence number that a stream has reached, and how many it has skipped on the way. Both wrap.
     pub fn numbers(&self, id: &StreamId) -> Option<(u32, u32)> {
         Some(self.exporters.get(&id.source.ip())?.streams.get(id)?.sequence.progress())
+    }
+
+    /// The sequence numbers that each stream with holes has received since this was last asked, or else `all` that are kept.
+    pub fn take_tallies(&mut self, all: bool) -> Vec<(StreamId, StreamKey, Vec<Tally>)> {
+        let streams = self.exporters.values_mut().flat_map(|exporter| &mut exporter.streams);
+        let news = streams.map(|(id, it)| (*id, it.key(id), it.sequence.tallies.take_news(all)));
+        news.filter(|(.., tallies)| !tallies.is_empty()).collect()
+    }
+
+    /// Takes a replica's answers to those.
+    pub fn handle_losses(&mut self, mut losses: BTreeMap<StreamKey, Vec<Loss>>) {
+        for (id, stream) in self.exporters.values_mut().flat_map(|exporter| &mut exporter.streams) {
+            losses
+                .remove(&stream.key(id))
+                .into_iter()
+                .flatten()
+                .for_each(|it| stream.sequence.handle_loss(it));
+        }
     }
 
     /// Stops windows from waiting for a stream that is said to go on elsewhere, if it is silent here.

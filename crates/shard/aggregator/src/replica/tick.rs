@@ -34,6 +34,9 @@ impl Replica {
             self.next_beat = now.instant + BEAT;
             self.beat(now);
         }
+        for (collector, losses) in self.parts.poll_answers(|one, other| self.arbiter.are_rivals(one, other)) {
+            self.outputs.push_back(Output::Losses(self.streams.name(collector).clone(), losses));
+        }
         self.fetch(now);
         if now.instant >= self.attentive_from {
             self.read(now);
@@ -121,6 +124,7 @@ impl Replica {
         self.offer_rested(now);
         self.arbiter.tidy(now.time, self.windows.horizon(), now.instant);
         self.streams.forget_before(self.windows.horizon(), now.instant);
+        self.parts.tidy(now.instant);
         self.tidy_readings(now);
         self.drafted = self.drafted.split_off(&self.windows.horizon());
         for ((minute, collector), (read_at, deltas)) in std::mem::take(&mut self.late) {
