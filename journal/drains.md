@@ -13,8 +13,8 @@ down or that a router had no other collector. The losing options below were not 
 | A silence in Alertmanager. | It knows neither the leader nor the majorities, and `status` would still fail. |
 | **A note in the controllers' log, on which no count or block depends.** | Chosen. The price is that rules stay `pending` while a drained enforcer is stopped. |
 
-A drain runs out by the time in it, so its end needs no leader. It is judged by one controller's view of health, which the log does not have. The log only checks that
-no other drain began meanwhile, since two that are each safe could lose a majority together. It also keeps each drained collector's routers. Otherwise a controller that restarted during the work would call them unprotected.
+A drain runs out by the time in it, so its end needs no leader. Majorities are judged by one controller's view of health, which the log does not have. The log checks that
+no other drain began meanwhile, since two that are each safe could lose a majority together, and that [every router is still heard](who-hears-each-router.md).
 
 ## Moving the leader
 

@@ -14,11 +14,14 @@ The end alone was tried first. It left four windows complete at half, since a gr
 
 **Tests.** The two that begin `former_copies` and `resent_copies_that_only_single_records_have_linked_do_not_add_up` in `crates/collect/collector/tests/streams/restarts.rs`, which fail without the fix. `regressions/exports/former_copies_count_as_one_when_resent.py`, also with `V=9,9,parts,resend,live` and `V=9,9,late,filter,resend`.
 
+## Three later fixes
+
+| fault | fix |
+| --- | --- |
+| A link is on trial for its first second, and names no group, so a resend counted that second twice. | A group that first shows in a resent delta makes the five seconds before it partial. |
+| Copies that parted and rejoined had complete windows at half in between, because live evidence overrode what the deltas said of the past. | Clues say nothing of the time before them. |
+| sFlow beside a filtered copy in another format from another address added up. | Single records match across addresses too. |
+
 ## What remains
 
-No fix has been tried for these. Each has a test that is expected to fail.
-
-- A link is on trial for its first second, and names no group. If two exports become copies and fall quiet, a resend counts that second twice.
-- Copies that part and then rejoin have complete windows at half for the time between, after a resend (3 of 3 runs of `exports/copies_part_and_rejoin`). By the code, live evidence of the link overrides what the deltas say of the past.
-- A filtered copy's resent windows can be refused.
-- sFlow beside a filtered copy in another format from another address adds up. Their times cannot be compared, so single records match only within one exporter. The script shows that with `V=sflow,9,filter`.
+A filtered copy's resent windows can be refused. That has a test which is expected to fail.

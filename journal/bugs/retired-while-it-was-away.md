@@ -10,6 +10,6 @@
 
 **Cost.** Retiring a dead collector waits until its routers have warmed up at another. If they are gone too, it takes `--allow-removal`.
 
-**What remains.** A controller that has not heard a collector since its own start knows no routers of it, and retires it as it would one that never ran. Refusing both was not tried.
+A controller that had not heard a collector since its own start still retired it. The [record of who hears each router](../who-hears-each-router.md) ended that.
 
-**Tests.** `ops/retire_while_the_collector_is_away`. `ops/retire_after_the_controllers_restart` is expected to fail.
+**Tests.** `ops/retire_while_the_collector_is_away` and `ops/retire_after_the_controllers_restart`.

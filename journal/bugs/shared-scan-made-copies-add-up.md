@@ -12,6 +12,10 @@
 
 **Tests.** `a_copy_that_begins_after_a_third_router_has_had_the_same_order_blocks_nothing` in `crates/collect/collector/tests/streams/replays.rs`. Beside it, `known_issue_routers_that_go_through_one_list_within_a_second_add_up` shows the cost.
 
+## Senders that cease to take turns
+
+In the case `turns` of `regressions/exports/true_copies_add_up.py`, 30 senders take turns for 20 s, and random ones follow. The series that came again had marked the two exports as alike, and no order linked two that bore that mark. A fresh series now links them.
+
 ## What remains
 
-`regressions/exports/true_copies_add_up.py` is right in its cases `scan` and `moved`, and is still expected to fail in `turns`, which is older than this bug. There, 30 senders take turns for 20 s, and random ones follow. The series that came again have marked the two exports as alike, each later match renews that mark, and no order links two that bear it.
+An sFlow agent that follows another router through one list of senders, 300 ms later, sends the very bytes of a copy that is 300 ms late. `a_router_that_follows_another_through_one_list_sends_what_a_copy_does_and_adds_up_only_if_declared` compares them. They count once, since the other side would block a copy at 0.75 times its limit.
