@@ -22,7 +22,7 @@ The test of a cut between one part and the replicas lost two windows' counts for
 
 ## What remains
 
-Parts that come from different source addresses are not added up, unless they are an sFlow agent's. Their windows stay partial.
+Parts that come from different source addresses are not added up, unless they are one sFlow agent's or one declared router's. Their windows stay partial.
 
 ## Tests
 

@@ -45,6 +45,8 @@ pub type StreamKey = u64;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tallies {
     pub stream: StreamKey,
+    /// The same for all streams that may be parts of one sequence.
+    pub family: u32,
     /// `None` if it has had no record.
     pub source: Option<Source>,
     pub tallies: Vec<Tally>,

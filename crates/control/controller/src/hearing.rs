@@ -82,7 +82,7 @@ impl Hearing {
                     None => left.extend(routers.remove(&router).map(|_| router)),
                 }
             }
-            self.forget_kinships(|it| it.collector == collector && left.contains(&it.exporter));
+            self.forget_kinships(|it| left.contains(&it.exporter) && it.collector == collector);
         }
         if !kinships.is_empty() {
             Arc::make_mut(&mut self.kinships).extend(kinships);

@@ -16,7 +16,7 @@ const KEPT: Duration = Duration::from_secs(200);
 /// The most streams that one sequence is taken to be dealt out to.
 const MOST_PARTS: usize = 32;
 
-/// Kin are next to each other in order.
+/// Its family comes first.
 type PartId = (u32, CollectorId, StreamKey);
 
 #[derive(Default)]
@@ -42,24 +42,24 @@ pub(crate) type Answers = BTreeMap<CollectorId, Vec<(StreamKey, Vec<Loss>)>>;
 #[derive(Default)]
 pub(crate) struct Parts {
     all: BTreeMap<PartId, Part>,
-    /// The slices that have changed since the last answers, by kin.
+    /// The slices that have changed since the last answers, by family.
     changed: BTreeMap<u32, BTreeSet<u32>>,
 }
 
 impl Parts {
     pub(crate) fn handle_tallies(&mut self, collector: CollectorId, all: Vec<Tallies>, now: Instant) {
-        for Tallies { stream, source, tallies } in all {
-            let part = self.all.entry((stream as u32, collector, stream)).or_default();
+        for Tallies { stream, family, source, tallies } in all {
+            let part = self.all.entry((family, collector, stream)).or_default();
             part.feed = source.map(|source| Feed::new(source, collector));
             part.tallies.extend(tallies.iter().map(|tally| (tally.slice, (*tally, now))));
-            self.changed.entry(stream as u32).or_default().extend(tallies.iter().map(|tally| tally.slice));
+            self.changed.entry(family).or_default().extend(tallies.iter().map(|tally| tally.slice));
         }
     }
 
     pub(crate) fn poll_answers(&mut self, are_rivals: impl Fn(Feed, Feed) -> bool) -> Answers {
         let mut answers = Answers::new();
-        for (kin, changed) in std::mem::take(&mut self.changed) {
-            let family = self.all.range((kin, 0, 0)..=(kin, CollectorId::MAX, StreamKey::MAX));
+        for (name, changed) in std::mem::take(&mut self.changed) {
+            let family = self.all.range((name, 0, 0)..=(name, CollectorId::MAX, StreamKey::MAX));
             let family = Vec::from_iter(family.take(MOST_PARTS));
             for &(id @ &(_, collector, stream), own) in &family {
                 let mut parts = vec![own];
@@ -123,7 +123,7 @@ mod tests {
             let tallies = (0..4).filter_map(of_slice).collect();
             parts.handle_tallies(
                 collector,
-                vec![Tallies { stream: 7, source: Some(7), tallies }],
+                vec![Tallies { stream: 7, family: 7, source: Some(7), tallies }],
                 Instant(0),
             );
         }

@@ -68,3 +68,12 @@ async fn the_windows_of_a_cut_between_a_part_and_the_replicas_become_complete_af
         assert_eq!(rig.windows(7..22).await, [(true, 10)], "{is_declared}, {healed_at}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn declared_parts_from_two_addresses_make_up_for_each_other() {
+    let [first, second] = balanced(Format::V5, 50, 100);
+    let exports = [Export { from: first.elsewhere().from, ..second }, first];
+    let mut rig = Rig::declared(&exports, 30, ExportKind::Parts).await;
+    rig.run_until(END).await;
+    assert_eq!(rig.windows(7..22).await, [(true, 10)]);
+}

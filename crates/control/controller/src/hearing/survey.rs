@@ -19,6 +19,7 @@ const RECOLLECTED_MS: i64 = 5_000;
 const GONE_MS: i64 = 600_000;
 
 /// A collector's last report.
+#[derive(Clone)]
 pub(super) struct Report {
     /// For how long it has been connected and serving, if it is.
     pub(super) up_for_ms: Option<i64>,
@@ -36,8 +37,10 @@ enum Verdict {
 pub(super) struct Survey {
     plan: Arc<Plan>,
     reports: BTreeMap<NodeName, Report>,
-    /// Those of each shard's connected replicas.
-    shards: Vec<Vec<Arc<Comparison>>>,
+    /// What the replicas say. Most say the same, and that is here once.
+    comparisons: Vec<Arc<Comparison>>,
+    /// The place there of each shard's connected replicas.
+    shards: Vec<Vec<usize>>,
     /// The collectors that report each address.
     receivers: BTreeMap<IpAddr, Vec<NodeName>>,
     /// For each address of a declared router, those whose export can stand for its own.
@@ -50,8 +53,16 @@ impl Survey {
         reports: BTreeMap<NodeName, Report>,
         comparisons: &BTreeMap<NodeName, Arc<Comparison>>,
     ) -> Self {
+        let mut distinct = Vec::<Arc<Comparison>>::new();
+        let mut place = |own: &Arc<Comparison>| {
+            distinct.iter().position(|it| it == own).unwrap_or_else(|| {
+                distinct.push(own.clone());
+                distinct.len() - 1
+            })
+        };
         let of_shard =
-            |shard| plan.replicas(shard).filter_map(|it| comparisons.get(&it.name)).cloned().collect();
+            |shard| plan.replicas(shard).filter_map(|it| comparisons.get(&it.name)).map(&mut place).collect();
+        let shards = (0..plan.shards).map(of_shard).collect();
         let mut receivers = BTreeMap::<_, Vec<_>>::new();
         for (name, report) in &reports {
             report.routers.keys().for_each(|router| receivers.entry(*router).or_default().push(name.clone()));
@@ -61,13 +72,7 @@ impl Survey {
             let copies = Vec::from_iter(router.addresses().filter(|_| kind == ExportKind::Copies));
             router.addresses().map(move |address| (address, copies.clone()))
         });
-        Self {
-            shards: (0..plan.shards).map(of_shard).collect(),
-            declared: declared.collect(),
-            receivers,
-            reports,
-            plan,
-        }
+        Self { comparisons: distinct, shards, declared: declared.collect(), receivers, reports, plan }
     }
 
     /// What the leader should commit.
@@ -159,7 +164,7 @@ impl Survey {
         let own = self.reception(name, router).filter(|it| it.state == ExporterState::Live);
         let by_address = |address| {
             let (ours, theirs) = ((router, name.clone()), (address, other.clone()));
-            let mut all = self.shards.iter().flatten();
+            let mut all = self.comparisons.iter();
             if all.any(|it| it.lesser.contains(&theirs) && it.compared.contains(&theirs)) {
                 return Verdict::Refuted;
             }
@@ -185,7 +190,7 @@ impl Survey {
     fn is_reliable(&self, name: &NodeName, router: IpAddr, other: &NodeName) -> bool {
         let is_whole = |address| {
             self.reception(other, address).is_some_and(|it| it.state == ExporterState::Live && it.is_readable)
-                && self.shards.iter().flatten().all(|it| !it.lesser.contains(&(address, other.clone())))
+                && self.comparisons.iter().all(|it| !it.lesser.contains(&(address, other.clone())))
         };
         let is_busy = self.reception(name, router).is_some_and(|it| it.records_per_second > 0);
         self.serves(other)
@@ -199,7 +204,10 @@ impl Survey {
     }
 
     fn do_most_of_each_shard(&self, holds: impl Fn(&Comparison) -> bool) -> bool {
-        self.shards.iter().all(|replicas| 2 * replicas.iter().filter(|it| holds(it)).count() > replicas.len())
+        let holds = Vec::from_iter(self.comparisons.iter().map(|it| holds(it)));
+        self.shards
+            .iter()
+            .all(|replicas| 2 * replicas.iter().filter(|it| holds[**it]).count() > replicas.len())
     }
 
     /// The latest finding on each pair of recorded exports, where that overturns the record's.
@@ -207,9 +215,140 @@ impl Survey {
         let is_recorded = |it: &Export| {
             record.collectors.get(&it.collector).is_some_and(|all| all.contains_key(&it.exporter))
         };
-        let mut all = Vec::from_iter(self.shards.iter().flatten().flat_map(|it| &it.findings));
+        let mut all = Vec::from_iter(self.comparisons.iter().flat_map(|it| &it.findings));
         all.retain(|(pair, fact)| pair.iter().all(is_recorded) && fact.overturns(record.kinships.get(*pair)));
         all.sort_by_key(|(_, fact)| fact.since);
         all.into_iter().map(|(pair, fact)| (pair.clone(), *fact)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_fakes::member;
+    use floodwall_model::{Policy, Role};
+
+    use super::*;
+
+    const BUSY: Reception = Reception {
+        state: ExporterState::Live,
+        is_readable: true,
+        records_per_second: 900,
+        has_had_records: true,
+    };
+
+    fn router(nth: u32) -> IpAddr {
+        std::net::Ipv4Addr::from_bits(0x7f00_0000 + nth).into()
+    }
+
+    fn collector(nth: u32) -> NodeName {
+        format!("collector-{}", nth % 200).into()
+    }
+
+    /// Each of 2,000 routers exports to two of 200 collectors, and 16 shards have compared them all.
+    struct Tier1 {
+        plan: Arc<Plan>,
+        reports: BTreeMap<NodeName, Report>,
+        comparisons: BTreeMap<NodeName, Arc<Comparison>>,
+        record: Hearing,
+    }
+
+    impl Tier1 {
+        fn new() -> Self {
+            let replicas = Vec::from_iter(
+                (0..48).map(|it| member(&format!("replica-{it}"), Role::Aggregator, Some(it / 3))),
+            );
+            let mut members =
+                Vec::from_iter((0..200).map(|it| member(&collector(it), Role::Collector, None)));
+            members.extend(replicas.clone());
+            let (customers, policy) = (Vec::new().into(), Policy::default());
+            let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 16, members, policy });
+            let compared = BTreeSet::from_iter(
+                (0..2000).flat_map(|it| [it, it + 1].map(|at| (router(it), collector(at)))),
+            );
+            let mut reports = BTreeMap::new();
+            for (router, collector) in compared.clone() {
+                let report = Report { up_for_ms: Some(60_000), routers: BTreeMap::new() };
+                reports.entry(collector).or_insert(report).routers.insert(router, BUSY);
+            }
+            let comparison = Comparison { compared, ..Comparison::default() };
+            let comparisons = replicas.into_iter().map(|it| (it.name, comparison.clone().into())).collect();
+            Self { plan, reports, comparisons, record: Hearing::default() }
+        }
+
+        /// Commits a survey's news, and returns how many exports those name.
+        fn survey(&mut self) -> usize {
+            let news =
+                Survey::new(self.plan.clone(), self.reports.clone(), &self.comparisons).news(&self.record);
+            let exports = news.collectors.values().map(BTreeMap::len).sum();
+            self.record.apply(news);
+            exports
+        }
+
+        fn can_spare(&self, nth: u32) -> bool {
+            self.record.unheard(&[collector(nth)].into(), |_| false).is_empty()
+        }
+
+        fn report(&mut self, nth: u32) -> &mut Report {
+            self.reports.get_mut(&collector(nth)).unwrap()
+        }
+    }
+
+    #[test]
+    fn only_changes_are_committed_and_no_silence_or_restart_is_one() {
+        let mut cluster = Tier1::new();
+        assert!(!cluster.can_spare(0));
+        assert_eq!([cluster.survey(), cluster.survey()], [4000, 0]);
+        cluster.comparisons.clear();
+        cluster.reports.remove(&collector(0));
+        cluster.report(5).routers.clear();
+        cluster.report(9).up_for_ms = None;
+        for nth in [20, 21] {
+            cluster.report(nth).routers.get_mut(&router(20)).unwrap().state = ExporterState::Silent;
+        }
+        assert_eq!((cluster.survey(), cluster.can_spare(0)), (0, true));
+        cluster.report(31).routers.insert(router(30), Reception::MOVED);
+        assert_eq!((cluster.survey(), cluster.can_spare(30), cluster.can_spare(31)), (2, false, true));
+    }
+
+    #[test]
+    fn a_proof_needs_most_running_replicas_of_every_shard_and_one_replica_can_refute_it() {
+        let mut cluster = Tier1::new();
+        let whole = cluster.comparisons.insert("replica-0".into(), Arc::default()).unwrap();
+        cluster.comparisons.remove("replica-1");
+        cluster.survey();
+        assert!(!cluster.can_spare(0));
+        cluster.comparisons.insert("replica-1".into(), whole.clone());
+        cluster.survey();
+        assert!(cluster.can_spare(0));
+        let lesser = [(router(0), collector(1))].into();
+        cluster
+            .comparisons
+            .insert("replica-47".into(), Comparison { lesser, ..Comparison::clone(&whole) }.into());
+        assert_eq!((cluster.survey(), cluster.can_spare(0), cluster.can_spare(1)), (1, false, true));
+    }
+
+    #[test]
+    fn a_proved_stand_in_that_is_down_or_cut_off_is_not_relied_on() {
+        let mut cluster = Tier1::new();
+        cluster.survey();
+        cluster.report(1).up_for_ms = None;
+        cluster.report(20).up_for_ms = None;
+        for replica in ["replica-3", "replica-4"] {
+            Arc::make_mut(cluster.comparisons.get_mut(replica).unwrap()).unheard.push(collector(11));
+        }
+        cluster.record = Survey::new(cluster.plan.clone(), cluster.reports.clone(), &cluster.comparisons)
+            .doubt(&cluster.record);
+        assert_eq!([0, 10, 20].map(|it| cluster.can_spare(it)), [false, false, true]);
+    }
+
+    #[test]
+    fn news_that_was_held_up_changes_nothing() {
+        let mut cluster = Tier1::new();
+        let old = Survey::new(cluster.plan.clone(), cluster.reports.clone(), &cluster.comparisons)
+            .news(&cluster.record);
+        cluster.report(1).routers.get_mut(&router(0)).unwrap().is_readable = false;
+        cluster.survey();
+        cluster.record.apply(old);
+        assert!(!cluster.can_spare(0));
     }
 }
