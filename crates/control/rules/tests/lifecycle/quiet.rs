@@ -1,6 +1,6 @@
 //! When a rule goes, and what holds it.
 
-use floodwall_model::{Action, Class, ClassLimit, ClassSet, Crossing, Member, Role};
+use floodwall_model::{Action, Class, ClassLimit, ClassSet, Crossing, Level, Member, Role};
 use floodwall_rules::{EndedBy, Held, State};
 
 use crate::rig::*;
@@ -602,4 +602,22 @@ fn seconds_before_a_raised_limit_takes_effect_are_judged_by_the_old_one() {
     rig.replan(|plan| (plan.customers, plan.from) = (rows.into(), from));
     rig.pass(6, &flood);
     assert_goes_on_time(&mut rig, &flood);
+}
+
+/// A carpet that has fallen to half of the subnet's limit posts the same count, and its rule must go.
+#[test]
+fn a_wide_rule_ends_though_its_hidden_drops_may_be_a_flood_on_one_host() {
+    let (mut rig, on) = (Rig::new(), ClassLimit { classes: ClassSet::ALL, limit: limit(10 * LIMIT) });
+    let traffic = vec![(Class::Udp, packets(20 * LIMIT))];
+    rig.hear(Crossing {
+        level: Level::Subnet,
+        limit: on,
+        traffic,
+        ..rig.crossing("10.0.5.0/24", Class::Udp)
+    });
+    rig.lead();
+    rig.pass(10, &Second::quiet().dropped([Some(20 * LIMIT), Some(0)]));
+    assert_goes_on_time(&mut rig, &Second::quiet().dropped([Some(5 * LIMIT), Some(0)]));
+    rig.flood("10.0.5.7/32", Class::Udp);
+    assert_eq!(rig.targets(), ["10.0.5.7/32"]);
 }
