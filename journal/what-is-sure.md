@@ -6,7 +6,7 @@
 
 - `evidence` has the sum, the squares and the mean slack of the undoubted samples, for each class and for what the rule hits. It is sent only in rows whose steps have sizes.
 - `unsure` is what is doubted or may be misplaced. No lower end has it, and every upper end does.
-- Totals carry squares, slack and their own doubt. In the logs they stay tagged as doubted, so that they cross no limit, and their grade keeps the rest. A share has no spare byte.
+- Totals carry squares, slack and their own doubt. In the logs they stay tagged as doubted, so that they cross no limit, and their grade keeps the rest. A share has no spare byte. As plain numbers those fields took 10 bytes of each total, and broke the test of the lane's size. They now usually take two, with the weight rounded by up to 3%.
 
 A step needs three seconds in a row over the size, and a span of up to 30 s that beats chance without its two fullest seconds, over its remaining length plus its slack. Samples from outside a span can fill at most one slack's worth of it. Thin flows count as half their length of slack. The test of chance is that of a limit. The span may end as long ago as the export has lagged, but not before the last step down, and no step is taken that the last 30 s would take back.
 

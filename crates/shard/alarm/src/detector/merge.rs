@@ -179,10 +179,13 @@ impl Detector {
     }
 
     fn total(&self, (collector, read): (CollectorId, Slice), total: &Total) -> Option<Arrival> {
-        let Total { target, tag, lag, length, packets, bytes, squares, slack, is_thin } = *total;
-        let samples = |sum: u64, squares: f32| Samples { sum: sum as f64, squares: squares.into() };
-        let amount = Amount([samples(packets, squares[0]), samples(bytes, squares[1])]);
-        let grade = if tag.is_doubted() { Grade::default() } else { Grade::of_total(slack, is_thin) };
+        let Total { target, tag, lag, length, packets, bytes, sampling } = *total;
+        let amount = Amount(sampling.samples(packets, bytes));
+        let grade = if tag.is_doubted() {
+            Grade::default()
+        } else {
+            Grade::of_total(sampling.slack(), sampling.is_thin())
+        };
         let (last, kind) = (read - Slice::from(lag), (tag.doubted(), grade));
         let share = self.share(self.slice(self.now), (last, length), kind, amount)?;
         let piece = Piece { share, host: target.addr(), collector, source: Piece::TOTAL, lag, delay: 0 };

@@ -37,6 +37,7 @@ fn a_reading_has_the_weights_of_its_samples() {
             panic!("{sampled:?}")
         };
         assert!(is_about(volume.packets as f64, 1e6) && is_about(squares[0].into(), 1e9), "{sampled:?}");
+        assert!(is_about(f64::from(squares[1]) / volume.bytes as f64, 1.5e6), "{sampled:?}");
         assert_eq!(
             (slack_seconds, sampled.loose, sampled.doubted),
             (0.0, ByClass::default(), ByClass::default())
