@@ -45,14 +45,27 @@ Mending the ledger after 0.6.0 changes what some commands do, so that release's 
 | Keep its behaviour in the ledger, behind a flag that the first new command clears. | Every later fix would need a branch that keeps the bug. |
 | Copy what `State::apply` could reach at e772e861 into `v060`. | Chosen. It is about 6,000 lines, after the compiler's list of dead code was removed. |
 
-A log of 0.6.0 can begin with entries that it inherited. So the older steps now end at 0.6.0's types, and are frozen as `to_v060`. Only one step leads to
-today's types. It carries values over by their names, through CBOR, since JSON has no maps with structured keys. The compressed pages of events and of the audit
+A log of 0.6.0 can begin with entries that it inherited. So the older steps now end at 0.6.0's types, and are frozen as `to_v060`. The step from
+there carries values over by their names, through CBOR, since JSON has no maps with structured keys. The compressed pages of events and of the audit
 log are unpacked and packed again. An inherited command is 0.6.0's whole stored command with its flag, so the consensus crate needed no change.
+
+## The log of 0.7.0
+
+`v070` is what `State::apply` could reach at 26be1ee6. It takes from `v060` every type that had not changed, which is the whole plan with its places and eras, the policy's permits, the
+vetoes and the files. What it copies is the ledger and the registry, whose types hold a changed filter. Attack records and spooled deltas are frozen there too.
+
+The older steps now end at those types, as `to_v070`. They had built today's attack records and deltas directly, so any change to one of those broke the step from 0.4.0.
+Each stored type now has one short step from 0.7.0, which goes by names. A new field with a blank default needs nothing, and `set` amends any other.
+
+Each release wraps the commands that it inherits once more, so a log of 0.5.0 has three flags on each. One function unwraps a layer, and is given the release's state machine.
+
+The frozen modules use no other crate of the workspace. Three live ones remain on the way to 0.7.0's types: the sketch writer for 0.3.0's blocks, the attack records' checksums, and the configuration's
+parser, which finds the edges that plans before 0.6.0 lack.
 
 ## How it is checked
 
 - Each release applied 100 random logs of every kind of command, and the frozen code must come to that release's snapshots, field by field.
-  `experiments/histories-of-VERSION.patch` makes them. 3,000 logs each of 0.5.0 and 0.6.0 passed once too. For 0.6.0 the bytes are compared.
+  `experiments/histories-of-VERSION.patch` makes them. 3,000 logs each of 0.5.0, 0.6.0 and 0.7.0 passed once too. From 0.6.0 on the bytes are compared.
 - That comparison found one thing that the earlier test, which listed chosen facts, had missed. 0.5.0 forgot the edges' confirmed version at
   each new plan, and the releases before it did not. The converter now always forgets it.
 - What 0.3.0's and 0.4.0's snapshots lacked can still differ between controllers, as it did under 0.5.0: the notes beside a rule, and how far

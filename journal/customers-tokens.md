@@ -41,6 +41,8 @@ A proxy's pattern cannot tell the former customer's users from the new one's if 
 
 The converter works the same out from the rows that 0.5.0 and 0.6.0 noted for each plan. Of changes under earlier versions nothing is known. The state grows by one entry for each name that has such a second, and keeps it.
 
+Times alone did not survive restores, so customers now [have ids](customer-ids.md) as well.
+
 ## Trusting a proxy
 
 | option | outcome |

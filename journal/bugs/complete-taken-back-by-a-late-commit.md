@@ -12,4 +12,4 @@
 
 **Not reproduced.** A controller that is cut off from a reload together with all collectors and replicas was thought to show complete windows that lack a new customer. But a change needs most replicas of a shard, or every controller, as its witnesses. So in `regressions/counts/cut_off_controller_misses_a_customer.py` the reload was never acknowledged, and did not take effect. Several shards were not tried.
 
-**What is left.** The note is in memory, so a window turns partial after all if every replica that showed it restarts before the plan comes.
+**Since then** [a plan is dated after its commit](../dating-plans.md), and the replicas wait for the date. The note now serves only a shard that no controller could reach.

@@ -1,6 +1,4 @@
-# After some restores, a token still shows a namesake's traffic
-
-This bug is open, and no fix has been tried.
+# After some restores, a token still showed a namesake's traffic
 
 **Found by** an independent, model-run test of the latest fixes.
 
@@ -12,4 +10,6 @@ This bug is open, and no fix has been tried.
 
 **Cause.** This comes from reading the code. The forgotten time ends as the restore begins, but nodes on old keys go on counting and saving under the lost plan. A rule's expiry commits before any node objects to the old disks, and dates the state as current. The converter notes no forgotten time for an earlier release's restore.
 
-**Tests.** `ops/slow_restore_shows_a_namesake`, `ops/restore_after_a_rollback_shows_a_namesake` and `ops/restore_under_060_shows_a_namesake` are expected to fail.
+**Fix.** [Customers have ids](../customer-ids.md), which minutes and attack records carry.
+
+**Tests.** `ops/slow_restore_shows_a_namesake`, `ops/restore_after_a_rollback_shows_a_namesake` and `ops/restore_under_060_shows_a_namesake` failed before it.

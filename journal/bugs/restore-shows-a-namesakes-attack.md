@@ -14,4 +14,6 @@ A controller's start does not date the state, since one on a backup can start be
 
 **Cost.** After a restore, no customer's token shows the time since the backup, or up to an hour and a minute before it. That also goes for a restore that only renews the keys. A backup from an earlier release is dated by its last event of a rule or entry in the audit log, and that release's own restores are not noted. Operators still see everything, and can send the reports. The state grows by two numbers for each restore.
 
-**Tests.** `no_name_is_vouched_for` in `crates/control/controller`, `a_search_for_a_names_holder` in `crates/control/attacks`, `a_minute_with_any_second` in `crates/front/api`, and `ops/restore_shows_a_namesakes_attack`.
+**Since then** [customers have ids](../customer-ids.md), and this rule serves only what earlier releases stored.
+
+**Tests.** `a_search_for_a_names_holder` in `crates/control/attacks`, and `ops/restore_shows_a_namesakes_attack`.

@@ -10,6 +10,6 @@
 
 Another independent, model-run test found the next reload refused as an older copy, since the pull had removed those names. To add a node now takes that back, as a retirement does.
 
-**What remains.** Replicas get their names in the order of `--on`, so another order starts them on empty folders. The manual says so, and nothing checks it.
+**In another order.** Replicas get their names in the order of `--on`, so another order started them on empty folders. A replica that has no folder now takes over the one that another replica of its shard has left on its machine, unless a process holds that. To its siblings it is then a replica on an old disk. Naming folders by shard would have changed the paths in the manual. `ops/shard_added_again_in_another_order` failed before.
 
 **Tests.** `ops/shard_added_again_gets_empty_replicas` plays the whole case. `a_shard_that_is_added_again_has_the_names_and_so_the_data_folders_of_its_replicas` fails without the fix.
