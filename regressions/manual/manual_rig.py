@@ -59,7 +59,7 @@ class Cluster(ops_rig.Cluster):
         if not self.is_old:
             self.must("bundle")
         self.copy_bundles()
-        self.network.start(self.root)
+        self.network.start(self.root, self.is_old)
 
     def __exit__(self, *rest):
         self.network.stop()

@@ -47,8 +47,11 @@ class Network:
         self.complain, self.wire, self.due, self.lock = complain, Wire(), {}, threading.Lock()
         self.daemons, self.birds_routes, self.packets = [], {}, 0
 
-    def start(self, folder):
+    def start(self, folder, is_old=False):
         gobgp = (ROOT / "packaging/gobgp/gobgpd.conf").read_text()
+        if is_old:
+            # The earlier releases enable no neighbour, so under them every neighbour starts enabled.
+            gobgp = gobgp.replace(", admin-down = true", "")
         second = gobgp[gobgp.index("[[neighbors]]"):].replace("192.0.2.2", "127.0.0.9") + "transport.config.passive-mode = true\n"
         write(folder + "/gobgpd.toml", gobgp + second)
         write(folder + "/bird.conf", "log stderr all; debug protocols { routes };\n" + example("router id"))
