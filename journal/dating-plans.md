@@ -32,8 +32,8 @@ The design named a lead of three seconds. It stays at six, so that a date which 
 
 ## Measured
 
-In the test above, no complete window has the wrong owner at any of the eleven moments. Where the change itself is held up, it takes effect after the stall. Where its date is, the windows since are partial.
-With no stall, every window is complete. A reload costs one more commit and one round trip to the replicas.
+In the test above, no complete window has the wrong owner at any of the eleven moments. At two, the change itself is held up, and takes effect after the stall with no partial window. At two, its date is, and 19 windows are partial.
+At the other seven both commits came first, and every window is complete. A reload costs one more commit and one round trip to the replicas.
 
 ## What remains
 
