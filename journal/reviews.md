@@ -23,6 +23,10 @@ One bit tells a digest from a rule's revision, which still checks the rule alone
 
 An automatic rule that begins between a review and its block now refuses that block. 0.7.0 took it, but its review had not said that a rule would be taken over.
 
+## What a review takes for usual
+
+A review used to take the last ten seconds, unless they were over a chosen limit. So a flood in a row with no limits, or one under its limit, was "100% of the usual traffic" after half a minute. It now reads the collectors' profile, as the detector does. A rise that stays under the limit has the same records as a new service. The review calls it the flood, since that is why an operator asks, and says that it may be a service.
+
 ## The audit log
 
 The log's words for a block were chosen in the API, which does not know the row's action at the commit. They are now chosen as the block is applied, with every order that gave way. A reload's entry names up to twenty customers. A search for a customer also returns the reloads that have too many to name, since it cannot rule them out.

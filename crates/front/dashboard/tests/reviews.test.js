@@ -121,3 +121,9 @@ test("at 1,280 px, a row whose figures are ranges keeps Withdraw in the window",
   const box = await eventually("a row with ranges", () => row.getByRole("button").boundingBox());
   assert.ok(box.x + box.width <= 1280, `Withdraw ends at ${box.x + box.width} px`);
 });
+
+test("a past record whose rule went on in another says so", async () => {
+  await cluster.get(SERVER, "rules", { target: "198.19.1.77" });
+  await reload("steady,", "successor,");
+  await see(await signedIn("attacks?show=past&q=198.19.1.77"), "its rule went on in another", "tbody");
+});

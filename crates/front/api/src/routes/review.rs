@@ -5,7 +5,7 @@ use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use floodwall_config::words;
 use floodwall_model::{ClassSet, Mitigation, Privilege, Selector, Time};
-use floodwall_rules::{Block, Context, Measure, Refusal, Sight};
+use floodwall_rules::{Block, Context, Ledger, Measure, Refusal, Sight};
 use floodwall_wire::query::Shapes;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -104,21 +104,26 @@ async fn hits(
         let is_too_fine = |it: &Selector| it.src.is_some_and(|src| src.prefix_len() > 48);
         selectors.iter().any(is_too_fine).then_some("samples keep only the first 48 bits of an IPv6 source")
     };
+    let limit = plan.customers.row_around(*target).map(|row| row.limit(*target));
+    let is_under = limit.zip(hits.traffic).is_some_and(|(limit, now)| limit.load(now) < 1.0);
+    let may_be_service =
+        hits.flood.is_some() && is_under && !api.controller.peek(|it| flooded(it).any(|it| it == *target));
+    let doubt = doubt
+        .or(may_be_service
+            .then_some("its traffic is under its limit, so what has risen may be a new service"));
     Ok(Hits { doubt: hits.doubt.or(doubt.map(String::from)), ..hits })
 }
 
-/// Whether a target inside or around this one has a flood. Replicas remember what came before only for the flooded target itself.
+/// The targets that have proved floods.
+fn flooded(ledger: &Ledger) -> impl Iterator<Item = IpNet> {
+    ledger.rules().chain(ledger.alerts()).filter(|it| !it.filter.classes.is_empty()).map(|it| it.target())
+}
+
+/// Whether a target inside or around this one has a flood. This one's past may then lack the flooded target's service.
 fn has_other_flood(api: &Api, target: IpNet) -> bool {
     api.controller.peek(|ledger| {
-        let flooded = || {
-            ledger
-                .rules()
-                .chain(ledger.alerts())
-                .filter(|it| !it.filter.classes.is_empty())
-                .map(|it| it.target())
-        };
-        flooded().any(|it| it != target && target.contains(&it))
-            || (flooded().any(|it| it.contains(&target)) && flooded().all(|it| it != target))
+        flooded(ledger).any(|it| it != target && target.contains(&it))
+            || (flooded(ledger).any(|it| it.contains(&target)) && flooded(ledger).all(|it| it != target))
     })
 }
 
