@@ -45,6 +45,11 @@ impl Account {
         std::mem::take(&mut self.customers.changed)
     }
 
+    /// What no rule matched of a customer's traffic in a second, if that has been read.
+    pub fn left_of_total(&self, customer: &str, epoch: Epoch) -> Option<Volume> {
+        Some(self.customers.seconds.get(&epoch)?.get(customer)?.0.left)
+    }
+
     /// Notes in a target's book whether the verdict on its customer's total is lacking.
     pub fn doubt_total(&mut self, target: IpNet, epoch: Epoch, is_doubted: bool) {
         let book = self.books.get_mut(&target);

@@ -9,6 +9,7 @@ mod count;
 mod ends;
 mod held;
 mod misses;
+mod sagged;
 mod steps;
 mod terms;
 mod totals;
@@ -25,6 +26,7 @@ pub(crate) use self::alerts::Alerts;
 use self::count::Count;
 pub(crate) use self::count::Standing;
 pub use self::held::Held;
+use self::sagged::Sagged;
 pub(crate) use self::steps::TimeSteps;
 pub(crate) use self::terms::{filtered_rows, overall_limit};
 use crate::{Context, Rule};
@@ -48,8 +50,8 @@ pub struct Counted {
     pub is_all: bool,
     /// The alerts that no replica reads any more, as after a restart, with their carriers. Their shards should be told.
     pub unread: Vec<(IpNet, Carriers)>,
-    /// The targets that have rules for totals, by the shards that should be told.
-    pub ruled_for_totals: BTreeMap<ShardId, Vec<IpNet>>,
+    /// The targets whose rules wait for totals, and whether each was picked for one, by the shards that should be told.
+    pub ruled_for_totals: BTreeMap<ShardId, Vec<(IpNet, bool)>>,
     pub(crate) rules: Vec<(IpNet, Standing)>,
     /// Each alert's last second over a limit, and its quiet ones since.
     pub(crate) alerts: Vec<(IpNet, Epoch, RangeSet<Epoch>)>,
@@ -134,7 +136,14 @@ impl Counts {
         let cluster =
             is_all.then(|| Heard { shards: account.shards().clone(), silent_edges: account.silent_edges() });
         let (unread, rules, alerts, unseen) = Default::default();
-        let ruled_for_totals = self.totals.poll_named(context.plan, context.now.epoch());
+        let mut ruled_for_totals = BTreeMap::new();
+        if self.totals.take_due(context.now.epoch()) {
+            let Sagged { all, needed } = Sagged::find(&self.rules, account, context);
+            for (target, epoch) in needed {
+                self.rules.entry(target).and_modify(|it| it.note(epoch, Verdict::Flood, context.now.epoch()));
+            }
+            ruled_for_totals = self.totals.named(&all, context.plan);
+        }
         let mut counted = Counted { ruled_for_totals, is_all, unread, rules, alerts, unseen, cluster };
         for (target, epochs) in changes {
             if let Some(rule) = ledger.rule(target) {

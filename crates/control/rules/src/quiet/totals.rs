@@ -20,7 +20,7 @@ pub(super) struct Totals {
     named_in: Epoch,
 }
 
-fn row_with_total(target: IpNet, plan: &Plan) -> Option<&Row> {
+pub(super) fn row_with_total(target: IpNet, plan: &Plan) -> Option<&Row> {
     plan.customers.row_around(target).filter(|row| row.limits.total().is_some())
 }
 
@@ -97,13 +97,18 @@ impl Totals {
         groups.into_values().filter_map(judge).collect()
     }
 
-    /// Once a second, the targets by the shards that must read their totals.
-    pub(super) fn poll_named(&mut self, plan: &Plan, now: Epoch) -> BTreeMap<ShardId, Vec<IpNet>> {
-        let (is_due, mut named) =
-            (std::mem::replace(&mut self.named_in, now) != now, BTreeMap::<_, Vec<_>>::new());
-        for target in self.targets.iter().chain(&self.alerted).take_while(|_| is_due) {
-            if let Some(row) = row_with_total(*target, plan) {
-                named.entry(plan.home_of(&row.customer)).or_default().push(*target);
+    /// Whether a second has begun since this was last asked.
+    pub(super) fn take_due(&mut self, now: Epoch) -> bool {
+        std::mem::replace(&mut self.named_in, now) != now
+    }
+
+    /// The targets, and some others that wait for their totals, by the shards that must read those.
+    pub(super) fn named(&self, others: &[IpNet], plan: &Plan) -> BTreeMap<ShardId, Vec<(IpNet, bool)>> {
+        let mut named = BTreeMap::<_, Vec<_>>::new();
+        let own = self.targets.iter().chain(&self.alerted).map(|it| (*it, true));
+        for (target, is_own) in own.chain(others.iter().map(|it| (*it, false))) {
+            if let Some(row) = row_with_total(target, plan) {
+                named.entry(plan.home_of(&row.customer)).or_default().push((target, is_own));
             }
         }
         named

@@ -62,7 +62,7 @@ impl Replica {
         }
     }
 
-    pub fn handle_ruled_for_totals(&mut self, targets: &[IpNet]) {
+    pub fn handle_ruled_for_totals(&mut self, targets: &[(IpNet, bool)]) {
         self.detector.handle_ruled_for_totals(targets);
     }
 

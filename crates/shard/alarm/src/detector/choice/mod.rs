@@ -27,6 +27,8 @@ use super::series::{Piece, Share, Slice};
 
 /// No doubt is given up sooner than this many seconds after a proof, and doubt about classes that have a past lasts no longer.
 const GRACE: f64 = 0.75;
+/// A rule is owed a second after its proof. This leaves time for one more judgement.
+const OWED: f64 = 0.88;
 /// What has not arrived so many seconds after a flood's first record is waited for no more.
 const PATIENCE: f64 = 2.3;
 /// By then a flood at twice its limit gets its rule whatever the doubt. The rest of three seconds is for the edges.
@@ -125,7 +127,7 @@ impl Flood<'_> {
 
     /// Whether a flood that was proved in a span can wait for more samples.
     pub(super) fn has_time(&self, span: &std::ops::Range<Slice>) -> bool {
-        self.waited.max(self.sight.age_of(&self.traffic.pieces, span)) < DEADLINE - GRACE
+        self.waited < OWED && self.sight.age_of(&self.traffic.pieces, span) < DEADLINE - GRACE
     }
 
     /// An earlier choice, with the classes that later samples add to it.

@@ -23,12 +23,16 @@ impl Customer {
 }
 
 impl Detector {
-    /// Takes the targets that have rules for their customers' totals, which are then read.
-    pub fn handle_ruled_for_totals(&mut self, targets: &[IpNet]) {
+    /// Takes the targets whose rules wait for their customers' totals, which are then read, and whether each was picked for that.
+    pub fn handle_ruled_for_totals(&mut self, targets: &[(IpNet, bool)]) {
         let (plan, now) = (self.plan.clone(), self.now);
-        for (target, row) in targets.iter().filter_map(|it| Some((*it, plan.customers.row_around(*it)?))) {
-            if let Some(customer) = self.watch_customer(&row.customer, now.plus_ms(-LEAD_MS)) {
-                customer.ruled.insert(target, now);
+        for &(target, is_picked) in targets {
+            let row = plan.customers.row_around(target);
+            if let Some(customer) =
+                row.and_then(|it| self.watch_customer(&it.customer, now.plus_ms(-LEAD_MS)))
+            {
+                customer.ruled.extend(is_picked.then_some((target, now)));
+                customer.read_until = now.plus_ms(NAMED_MS);
             }
         }
     }
@@ -36,8 +40,8 @@ impl Detector {
     /// What has come of a second, for each customer that is read and was watched throughout.
     pub fn customer_readings(&self, epoch: Epoch) -> Vec<(String, CustomerExport)> {
         let (start, end) = (Time::start_of(epoch), self.slice(Time::start_of(epoch + 1)));
-        let is_read = |Customer { ruled, track, .. }: &Customer| {
-            !ruled.is_empty()
+        let is_read = |Customer { read_until, track, .. }: &Customer| {
+            self.now < *read_until
                 && track.since <= start
                 && self.collectors.have_answered(track.asked.0, self.now)
         };
