@@ -4,8 +4,8 @@
 
 use std::ops::Bound;
 
-use floodwall_attacks::packing::{pack, seal, unpack, unseal};
-use floodwall_attacks::{Curve, Details, Head};
+use floodwall_attacks::Head;
+use floodwall_attacks::packing::{seal, unseal};
 use redb::{ReadableTable, WriteTransaction};
 
 use crate::tables::{Result, open};
@@ -18,16 +18,9 @@ pub(crate) type Table<'t> = redb::Table<'t, Key<'static>, &'static [u8]>;
 /// The tables can outgrow the memory, so they are read this many values at a time.
 const BATCH: usize = 1000;
 
+/// The details and the curves, which are most of the file, have not changed.
 pub(crate) fn convert(transaction: &WriteTransaction) -> Result {
-    rewrite(&mut open(transaction, "heads")?, |key, bytes| {
-        Some(seal(key, &head(&unseal(key, bytes).ok()?)))
-    })?;
-    rewrite(&mut open(transaction, "details")?, |key, bytes| {
-        Some(pack(key, &same::<Details>(&unpack::<old::Details>(key, bytes).ok()?)))
-    })?;
-    rewrite(&mut open(transaction, "curves")?, |key, bytes| {
-        Some(pack(key, &same::<Curve>(&unpack::<old::Curve>(key, bytes).ok()?)))
-    })
+    rewrite(&mut open(transaction, "heads")?, |key, bytes| Some(seal(key, &head(&unseal(key, bytes).ok()?))))
 }
 
 pub(crate) fn head(old: &old::Head) -> Head {

@@ -3,11 +3,15 @@ use floodwall_attacks::packing::{unpack, unseal};
 use floodwall_attacks::{Curve, Details, Head};
 use floodwall_controller::{Draft, Route};
 use redb::{ReadableTable, StorageBackend};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::{flagged, histories, own_snapshot, parts};
 use crate::attacks::Key;
 use crate::log::{replay, state_070};
 use crate::tables::{decode, encode, open};
+use crate::unchanged::same;
+use crate::v070::model::{Class, Volume};
 
 const HISTORIES: &[u8] = include_bytes!("histories-0.7.0.zst");
 
@@ -76,4 +80,15 @@ fn its_attack_records_keep_their_totals_and_their_seconds() {
     let seconds =
         rows("curves").into_iter().flat_map(|(at, id, it)| unpack::<Curve>((at, &id), &it).unwrap().0);
     assert_eq!(seconds.map(|(_, it)| it.seen.least.packets).sum::<u64>(), 3 * 2_400_000);
+}
+
+#[test]
+fn a_records_details_and_curve_need_no_step() {
+    fn assert_unchanged<T: Serialize + DeserializeOwned>(old: &impl Serialize) {
+        assert_eq!(encode(&same::<T>(old)), encode(old));
+    }
+    let (story, vectors) = ("{}".into(), [(Class::Udp, Volume::ZERO)].into());
+    let edges = decode(&encode(&vec![("edge", [1u8, 2, 3, 4])])).unwrap();
+    assert_unchanged::<Details>(&crate::frozen::attacks::Details { story, vectors, edges });
+    assert_unchanged::<Curve>(&crate::v070::attacks::Curve::from([(0, Default::default())]));
 }

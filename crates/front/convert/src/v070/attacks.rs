@@ -6,7 +6,6 @@ use ipnet::IpNet;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use crate::frozen::attacks::Details;
 use crate::v070::model::{ClassSet, Epoch, RuleId, Time, Volume};
 use crate::v070::rules::LaterFlood;
 
