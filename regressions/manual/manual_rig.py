@@ -153,6 +153,8 @@ class Cluster(ops_rig.Cluster):
     def snapshot(self):
         """All that is stored, by its path and name. Of an attack that goes on, only what cannot change."""
         self.demand("every rule is installed", self.are_installed)
+        # A controller that has just restarted says this of every ended rule, until it has heard the edges.
+        until(lambda: "may go on dropping" not in json.dumps(self.api("/rules/history")[1]), 30)
         state = {}
         for path, key in LISTS.items():
             if not until(lambda: self.api(path)[0] in (200, 404), 60):
