@@ -28,7 +28,7 @@ const LOSSES: [(Reason, &str); 6] = [
     ),
     (
         Reason::NoSequence,
-        "its sequence numbers follow no known rule, or are those of several routers that cannot be told apart; if they mean nothing, set no_sequence for it",
+        "its sequence numbers follow no known rule, are those of several routers that cannot be told apart, or skip what a replicator filters out; if they mean nothing, set no_sequence for it",
     ),
     (Reason::UnknownTemplate, ExporterHealth::NO_TEMPLATE),
     (

@@ -5,7 +5,6 @@
 //! exporter's health. [`Exporters`] is the way in.
 
 mod agents;
-mod behind;
 mod boot;
 mod clock;
 mod duplicates;
@@ -30,8 +29,10 @@ mod runs;
 mod sample_loss;
 mod senders;
 mod sequence;
+mod sides;
 mod sift;
 mod span;
+mod strays;
 mod stream;
 mod succession;
 mod tallies;

@@ -51,6 +51,25 @@ impl Numbers {
             records: datagram.is_counted().then_some(records),
         }
     }
+
+    /// The numbers of the whole, if this datagram and the `next` have one header, and so are pieces of one.
+    #[inline]
+    pub(crate) fn joined(&self, next: &Self) -> Option<Self> {
+        if (self.sequence, self.times) != (next.sequence, next.times) || self.step == Some(0) {
+            return None;
+        }
+        let step = match self.format {
+            Format::NetflowV9 | Format::Sflow => self.step,
+            Format::NetflowV5 | Format::Ipfix => self.step.zip(next.step).map(|(a, b)| a.saturating_add(b)),
+        };
+        let sum = |(a, b): ([u32; 3], [u32; 3])| std::array::from_fn(|kind| (a[kind] + b[kind]).min(1 << 24));
+        let (records, has_templates) = (self.records.zip(next.records).map(sum), self.has_templates);
+        Some(Self { step, records, has_templates: has_templates || next.has_templates, ..*self })
+    }
+
+    pub(crate) fn has_flows(&self) -> bool {
+        self.records.is_none_or(|[flows, ..]| flows > 0)
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -47,12 +47,13 @@ pub(crate) struct SampleLoss {
 }
 
 impl SampleLoss {
-    /// Marks the losses that a datagram shows, and returns how many samples the agent is known to have lost.
+    /// Marks the losses that a datagram shows, and returns how many samples the agent is known to have lost. If it `is_cut`
+    /// up, a filter may have left samples out, and only the count of drops is the agent's.
     #[inline]
     pub(crate) fn observe(
         &mut self,
         datagram: &Datagram,
-        order: Order,
+        (order, is_cut): (Order, bool),
         sent: Span,
         per_second: f32,
         marks: &mut Marks,
@@ -60,7 +61,9 @@ impl SampleLoss {
         if order == Order::Late {
             return 0;
         }
-        self.run = self.run.wrapping_add(u32::from(datagram.header.sequence != self.next_datagram));
+        let is_piece = is_cut && datagram.header.sequence.wrapping_add(1) == self.next_datagram;
+        self.run =
+            self.run.wrapping_add(u32::from(datagram.header.sequence != self.next_datagram && !is_piece));
         self.next_datagram = datagram.header.sequence.wrapping_add(1);
         let mut lost = 0;
         for samples in datagram.sample_sources.chunk_by(|a, b| a.id == b.id) {
@@ -79,8 +82,11 @@ impl SampleLoss {
             let skipped =
                 newest.sequence.wrapping_sub(source.last.sequence).saturating_sub(samples.len() as u32);
             let skipped = if is_unbroken && skipped < LONGEST_JUMP { skipped } else { 0 };
-            let dropped =
-                skipped.max(newest.drops.wrapping_sub(source.last.drops).cast_signed().max(0) as u32);
+            let drops = newest.drops.wrapping_sub(source.last.drops).cast_signed().max(0) as u32;
+            let dropped = if is_cut { drops } else { skipped.max(drops) };
+            if skipped > dropped {
+                marks.add(Reason::NoSequence, Span::between(source.sent, sent.to), 0.0);
+            }
             if dropped > 0 {
                 marks.add(
                     Reason::AgentDrops,
@@ -89,7 +95,12 @@ impl SampleLoss {
                 );
                 lost += u64::from(dropped);
             }
-            if dropped == 0 && is_unbroken && first.rate == source.last.rate && first.rate == newest.rate {
+            if dropped == 0
+                && is_unbroken
+                && !is_cut
+                && first.rate == source.last.rate
+                && first.rate == newest.rate
+            {
                 source.test_pool(&newest, samples.len() as f32, sent, marks);
             } else {
                 source.has_all_samples = false;

@@ -22,6 +22,8 @@ const STRAGGLING: Ms = 10 * SECOND;
 const LONGEST_MESSAGE: i64 = 64;
 const LANDMARKS: Ms = 2 * SECOND;
 const REMEMBERED_STEPS: usize = 4;
+/// A piece is known though so many datagrams have overtaken it.
+const RECENT: usize = 16;
 /// A stream is followed to another source only if it was heard for this long, and this lately. Routers that were
 /// started together have like numbers, and by then all of them have been heard.
 const FOLLOWED: [Ms; 2] = [2 * SECOND, 60 * SECOND];
@@ -60,7 +62,17 @@ struct Track {
     in_turn: u8,
     /// Two headers that came in their turn, the older first, and when the newer arrived.
     landmarks: ([Header; 2], Ms),
+    /// Recent headers, each in the place of its number.
+    recent: [Mark; RECENT],
     twins: Twins,
+}
+
+/// A header's number and times.
+type Mark = (u32, Option<i64>, Option<u32>);
+
+#[inline]
+fn mark(header: &Header) -> Mark {
+    (header.sequence, header.unix_ms, header.uptime_ms)
 }
 
 pub(crate) fn ahead(one: u32, other: u32) -> i64 {
@@ -80,10 +92,25 @@ pub(crate) fn later(one: &Header, other: &Header) -> Ms {
 }
 
 impl Track {
+    fn counts_records(&self) -> bool {
+        matches!(self.id.format, Format::NetflowV5 | Format::Ipfix)
+    }
+
     /// How many numbers these many datagrams take, together with this long at the stream's mean speed.
     fn numbers(&self, datagrams: i64, time: Ms) -> i64 {
-        let each = if matches!(self.id.format, Format::NetflowV5 | Format::Ipfix) { 16 } else { 1 };
+        let each = if self.counts_records() { 16 } else { 1 };
         datagrams * each + time.max(0).saturating_mul(self.used) / (self.heard - self.began).max(SECOND)
+    }
+
+    /// Whether a datagram has the very header of a recent one, as when a replicator has cut that up. Where numbers count
+    /// datagrams, such pieces would pass for counters that take turns. Whole seconds recur too often to show a late piece.
+    #[inline]
+    fn is_piece(&self, header: &Header) -> bool {
+        let is_fine = || header.uptime_ms.is_some_and(|uptime| uptime % 1_000 != 0);
+        let gap = ahead(header.sequence, self.newest.sequence);
+        (gap == 0 || (gap < 0 && is_fine()))
+            && !self.counts_records()
+            && self.recent[header.sequence as usize % RECENT] == mark(header)
     }
 
     /// Whether a datagram's number comes soon after the newest.
@@ -148,6 +175,7 @@ impl Track {
 
     #[inline]
     fn advance(&mut self, header: &Header, step: Option<u32>, arrived: Ms) {
+        self.recent[header.sequence as usize % RECENT] = mark(header);
         let gap = ahead(header.sequence, self.newest.sequence);
         // A counter that has restarted near its old value would otherwise never catch up.
         if gap < 0 && arrived - self.heard < STRAGGLING {
@@ -191,7 +219,7 @@ impl Senders {
         });
         if let Some(track) = fitting
             .min_by_key(|track| if by_source_alone { (false, -track.began) } else { track.distance(header) })
-            && (by_source_alone || !track.twins.part_with(header))
+            && (by_source_alone || track.is_piece(header) || !track.twins.part_with(header))
         {
             return Identity::Known(track.id);
         }
@@ -221,6 +249,7 @@ impl Senders {
     pub(crate) fn observe(&mut self, header: &Header, step: Option<u32>, arrived: Ms) -> Option<i64> {
         let tracks = self.0.entry(kind(&header.stream)).or_default();
         match tracks.iter_mut().find(|track| track.id == header.stream) {
+            Some(track) if track.is_piece(header) => track.heard = arrived,
             Some(track) => {
                 track.advance(header, step, arrived);
                 return track.twins.observe(header, step);
@@ -238,6 +267,7 @@ impl Senders {
                 steps: VecDeque::new(),
                 landmarks: ([*header; 2], LONG_AGO),
                 in_turn: 0,
+                recent: [mark(header); RECENT],
                 twins: Twins::default(),
             }),
         }

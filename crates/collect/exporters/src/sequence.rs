@@ -6,6 +6,9 @@
 //! A jump forwards is a loss however often it happens, unless [`Numbering`] finds a way of counting that explains it.
 //! Numbers that keep going back fit no way. They cannot show loss, so windows are partial until they make sense again
 //! or the operator says that the router keeps no sequence.
+//!
+//! A replicator that filters cuts datagrams into *pieces*, which keep their header. They are one step together. What it leaves
+//! out looks like loss, so a hole among pieces makes windows partial, but stands for no traffic.
 
 use std::collections::VecDeque;
 
@@ -31,6 +34,8 @@ const BEFORE_FIRST: (u32, Ms) = (4_096, 3 * SECOND);
 /// A hole counts as lost in an exporter's health once it is this old.
 pub(crate) const REORDERING: Ms = 2 * SECOND;
 const MAX_HOLES: usize = 256;
+/// A stream is taken to be filtered for this long after a piece, since many of its datagrams may need no cutting.
+const FILTERED: Ms = 600 * SECOND;
 
 /// Where a datagram stands among those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +63,8 @@ enum Kind {
     Restart,
     /// The numbers fitted no way of counting.
     Senseless,
+    /// A filter may have left it out.
+    Filtered,
 }
 
 #[derive(Clone, Copy)]
@@ -101,6 +108,8 @@ pub(crate) struct Sequence {
     /// When the newest in-order datagram arrived and was sent.
     last_arrived: Ms,
     last_sent: Ms,
+    /// When a piece last arrived.
+    cut_at: Ms,
     holes: VecDeque<Hole>,
     pub(crate) tallies: Tallies,
     /// How many numbers it has lately received in a second.
@@ -125,6 +134,7 @@ impl Sequence {
             strikes: 0,
             last_arrived: arrived,
             last_sent: LONG_AGO,
+            cut_at: LONG_AGO,
             holes: VecDeque::new(),
             tallies: Tallies::default(),
             per_second: 1.0,
@@ -137,9 +147,21 @@ impl Sequence {
         self.rule == Rule::Broken || self.is_ignored || self.numbering.is_constant()
     }
 
+    /// Whether its datagrams are being cut up.
+    pub(crate) fn is_cut(&self) -> bool {
+        self.last_arrived - self.cut_at < FILTERED
+    }
+
+    /// See [`Numbers::joined`].
+    #[inline]
+    fn joined(&self, numbers: &Numbers) -> Option<Numbers> {
+        self.last.filter(|_| !self.is_broken())?.joined(numbers)
+    }
+
     /// Another stream has shown at its socket, whose numbers may have been taken for its own.
     pub(crate) fn reopen_numbering(&mut self) {
         self.numbering.handle_restart();
+        self.cut_at = LONG_AGO;
     }
 
     /// The next number, and how many it has jumped over.
@@ -171,13 +193,19 @@ impl Sequence {
         if self.is_broken() {
             return Order::Unknown;
         }
+        if self.joined(numbers).is_some() {
+            return Order::Next;
+        }
         let (number, step) = self.range(numbers);
         let Some(last) = self.last.filter(|_| number.wrapping_sub(self.next) >= LONGEST_LOSS) else {
             return Order::Next;
         };
         let before_first = (1..=BEFORE_FIRST.0).contains(&self.first.0.wrapping_sub(number))
             && arrived - self.first.1 < BEFORE_FIRST.1;
-        let straggles = numbers.overtaken && number > FRESH_COUNTER && arrived - self.last_arrived < SECOND;
+        let may_be_a_piece = self.is_cut() && self.next.wrapping_sub(number) <= BEFORE_FIRST.0;
+        let straggles = (numbers.overtaken || may_be_a_piece)
+            && number > FRESH_COUNTER
+            && arrived - self.last_arrived < SECOND;
         // A message with only templates takes up no number, so it is in no hole.
         let takes_none = step == Some(0) && self.next.wrapping_sub(number) < LONGEST_LOSS;
         if before_first || straggles || takes_none || self.holes.iter().any(|hole| hole.holds(number)) {
@@ -207,16 +235,21 @@ impl Sequence {
             self.fill(numbers, sent);
             return;
         }
+        let (between, whole) = (Span::between(self.last_sent, sent.to), self.joined(numbers));
         match order {
+            Order::Next if whole.is_some() => {}
             Order::Next => self.tally(numbers, sent),
             _ => self.tallies = Tallies::default(),
         }
-        let between = Span::between(self.last_sent, sent.to);
-        if let Some(last) = self.last {
-            self.step(&last, numbers, order, between, per_second);
+        match (self.last, whole) {
+            (Some(last), None) => self.step(&last, numbers, order, between, per_second),
+            (Some(last), Some(_)) if last.has_flows() && numbers.has_flows() => self.cut_at = arrived,
+            _ => {}
         }
+        let numbers = whole.as_ref().unwrap_or(numbers);
         let (number, step) = self.range(numbers);
-        self.may_lack_template = !numbers.has_templates && (self.may_lack_template || number != self.next);
+        let has_skipped = whole.is_none() && number != self.next;
+        self.may_lack_template = !numbers.has_templates && (self.may_lack_template || has_skipped);
         self.next = number.wrapping_add(step.unwrap_or(0));
         (self.last, self.last_arrived, self.last_sent) = (Some(*numbers), arrived, sent.from);
         self.per_second = per_second;
@@ -263,7 +296,7 @@ impl Sequence {
             }
         } else if missing < LONGEST_LOSS {
             let is_uncounted = last_len.is_none();
-            let kind = if is_uncounted { Kind::Uncounted } else { Kind::Lost };
+            let kind = if is_uncounted { Kind::Uncounted } else { self.kind_of_loss() };
             self.push(hole(kind, missing, missing as f32 / per_second));
             self.skipped = self.skipped.wrapping_add(missing);
             self.run = if is_uncounted { self.run } else { 0 };
@@ -278,6 +311,10 @@ impl Sequence {
                 None => self.push(hole(Kind::Senseless, 0, 0.0)),
             }
         }
+    }
+
+    fn kind_of_loss(&self) -> Kind {
+        if self.is_cut() { Kind::Filtered } else { Kind::Lost }
     }
 
     fn push(&mut self, hole: Hole) {
@@ -321,7 +358,7 @@ impl Sequence {
         let before = number.wrapping_sub(hole.first);
         let filled = step.unwrap_or(0);
         let after = (hole.missing - before).saturating_sub(filled);
-        let kind = if step.is_some() { Kind::Lost } else { Kind::Uncounted };
+        let kind = if step.is_some() { self.kind_of_loss() } else { Kind::Uncounted };
         let Span { from, to } = hole.sent;
         let earlier = hole.piece(hole.first, before, Span { from, to: sent.to.clamp(from, to) });
         let later =
@@ -361,6 +398,7 @@ impl Sequence {
                 Kind::Lost => *lost.get_or_insert(0.0) += hole.part,
                 Kind::Restart => lack.add(Reason::Restart, hole.part),
                 Kind::Senseless => lack.add(Reason::NoSequence, hole.part),
+                Kind::Filtered => lack.add(Reason::NoSequence, 0.0),
                 Kind::Uncounted => {}
             }
         }

@@ -164,6 +164,8 @@ pub struct SampleSource {
     pub sequence: u32,
     pub pool: u32,
     pub rate: u32,
+    /// Its sample is one of the datagram's records.
+    pub has_record: bool,
 }
 
 /// Why part of a datagram adds no traffic.

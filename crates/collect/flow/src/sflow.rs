@@ -60,6 +60,8 @@ pub(crate) fn decode(payload: &[u8], out: &mut Datagram) {
         if let Err(reason) = read.unwrap_or(Err(Skip::Malformed)) {
             out.records.pop();
             out.skips.add(reason, 1);
+        } else if let Some(source) = out.sample_sources.last_mut() {
+            source.has_record = true;
         }
     }
 }
@@ -110,7 +112,7 @@ fn flow_sample(
     let (rate, pool, drops) = (cursor.u32()?, cursor.u32()?, cursor.u32()?);
     let (input, output) = (interface(&mut cursor, expanded)?, interface(&mut cursor, expanded)?);
     let id = u64::from(source_type) << 32 | u64::from(source_index);
-    sources.push(SampleSource { id, drops, sequence, pool, rate });
+    sources.push(SampleSource { id, drops, sequence, pool, rate, has_record: false });
 
     let source_is = |interface| source_type == 0 && source_index != 0 && source_index == interface;
     record.direction = match (source_is(input), source_is(output)) {

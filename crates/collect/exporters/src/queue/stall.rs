@@ -12,7 +12,7 @@
 //! - It has come back at its old pace, and has kept that for as long as its missing samples would fill.
 
 use super::backlog::Backlog;
-use super::{CATCH_UP, HABIT, HOLD, LULL, QUICK, SLOWEST, Turn, USUAL};
+use super::{CATCH_UP, HABIT, HOLD, LULL, QUICK, RECURRING, SLOWEST, Turn, USUAL};
 use crate::clock::{EXACT, STEADY};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::usual::Rate;
@@ -101,6 +101,9 @@ pub(super) struct Stall {
     idle: Tally,
     /// For how long those must last, which is as long as not even counters came.
     least_idle: Ms,
+    /// The pauses among its last turns, and their samples, while those have come in ones and twos.
+    lone: Tally,
+    is_idle: bool,
     /// How many of its last turns have each followed a silence.
     pub(super) silences: u32,
     pub(super) backlog: Backlog,
@@ -129,9 +132,21 @@ impl Stall {
             has_wavered: false,
             idle: Tally::default(),
             least_idle: HOLD,
+            lone: Tally::default(),
+            is_idle: false,
             silences: 0,
             backlog: Backlog::new(began.0, pace, usual_gap),
         }
+    }
+
+    /// Its samples in a millisecond, if it has proved to be idle.
+    pub(super) fn idle_pace(&self) -> Option<f32> {
+        self.is_idle.then(|| self.calm.samples / self.calm.time as f32)
+    }
+
+    /// Whether it has sent a sample or two between long pauses.
+    pub(super) fn has_idled(&self) -> bool {
+        self.lone.turns > 1
     }
 
     /// How old a sample can be that is `sent` now. The agent's clock may have stepped or been corrected, so both times count.
@@ -227,7 +242,8 @@ impl Stall {
         if self.has_relapsed(turn) {
             self.stopped_until = self.stopped_until.max(turn.ended + SLOWEST * turn.lag);
         }
-        if self.is_idle(turn) || sent > self.ends_by {
+        self.is_idle = self.is_idle(turn);
+        if self.is_idle || sent > self.ends_by {
             return true;
         }
         // The first turn after a silence took as long to send as the next one.
@@ -273,8 +289,27 @@ impl Stall {
         }
         let is_idle = self.idle.time >= self.least_idle.max(Ms::from(self.idle.turns) * STEADY)
             && self.idle.fewest() <= USUAL.0 * self.idle.at(self.pace);
-        self.calm = if is_idle { self.idle } else { self.calm };
-        is_idle
+        let is_lone = self.is_lone(turn);
+        self.calm = if is_idle {
+            self.idle
+        } else if is_lone {
+            self.lone
+        } else {
+            self.calm
+        };
+        is_idle || is_lone
+    }
+
+    /// An agent with a queue fills its datagrams, however seldom it runs. So pauses of any length are idle ones if several in
+    /// a row have each ended with a sample or two.
+    fn is_lone(&mut self, turn: &Turn) -> bool {
+        let pauses = self.lone.turns + u32::from(turn.samples > 0.0 && turn.idle > self.usual_gap + LULL);
+        self.lone.add(turn.samples, turn.gap);
+        self.lone.turns = pauses;
+        if self.lone.samples > 2.0 * pauses as f32 {
+            self.lone = Tally::default();
+        }
+        self.lone.turns >= RECURRING && self.lone.time >= HOLD
     }
 
     /// Takes a turn that has made it faster than an agent which has caught up.

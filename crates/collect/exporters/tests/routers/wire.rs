@@ -33,6 +33,8 @@ pub(crate) struct Head {
     pub(crate) has_no_ports: bool,
     /// sFlow: added to the usual destination.
     pub(crate) victim: u64,
+    /// sFlow: the data source and the output interface, if not the usual ones.
+    pub(crate) sampled_at: Option<(u64, u64)>,
 }
 
 /// Packets of 100 bytes. Its number is carried as its source address.
@@ -48,6 +50,13 @@ pub(crate) struct Item {
     pub(crate) host: u64,
     /// One, for sFlow.
     pub(crate) packets: u64,
+}
+
+impl Item {
+    /// One packet of a host, which passed at `time`.
+    pub(crate) fn single(number: i64, host: u64, time: i64) -> Self {
+        Self { number: number as u32, start: time, end: time, input: 1, egress: false, host, packets: 1 }
+    }
 }
 
 pub(crate) const VICTIM: u64 = 0xc612_0007;
@@ -168,7 +177,7 @@ fn sflow(head: &Head, items: &[Item]) -> Bytes {
         let (sample, pool) =
             head.samples.map_or((0, 0), |(sample, pool)| (sample + nth, pool + nth * head.rate));
         let (number, input) = (item.number.into(), item.input.into());
-        let source = if item.egress { 2 } else { input };
+        let (source, output) = head.sampled_at.unwrap_or((if item.egress { 2 } else { input }, 2));
         out.each(
             4,
             &[
@@ -180,7 +189,7 @@ fn sflow(head: &Head, items: &[Item]) -> Bytes {
                 pool.into(),
                 head.agent_drops.into(),
                 input,
-                2,
+                output,
                 1,
             ],
         );

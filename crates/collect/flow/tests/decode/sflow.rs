@@ -20,7 +20,10 @@ fn a_sample_is_one_packet_with_its_own_rate_and_counters() {
     );
     assert_eq!((record.packets, record.bytes, record.times), (1, 1518, FlowTimes::AtExport));
     assert_eq!((record.sampling_rate.map(u32::from), record.input, record.output), (Some(512), 7, 8));
-    assert_eq!(datagram.sample_sources, [SampleSource { id: 7, drops: 4, sequence: 9, pool: 0, rate: 512 }]);
+    assert_eq!(
+        datagram.sample_sources,
+        [SampleSource { id: 7, drops: 4, sequence: 9, pool: 0, rate: 512, has_record: true }]
+    );
 }
 
 #[test]

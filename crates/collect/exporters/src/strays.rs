@@ -1,14 +1,14 @@
-//! Flows whose ends lie too far behind their headers to be believed.
+//! Flows whose ends lie too far behind their headers to be believed, or ahead of them.
 //!
-//! Either the clock that stamps them is behind, or they have waited that long in a cache. The bytes are the same, and in
-//! both cases the distances between their ends give the true rate. So they keep those, and the promptest ends at its arrival.
+//! The clock that stamps them is wrong, or they have waited that long in a cache, or a stored file is being replayed. In
+//! each case the distances between their ends give the true rate. So they keep those, and the promptest ends at its arrival.
 //! Nothing shows when their traffic passed, so the windows that they count in are partial.
 
 use crate::boot::Boot;
 use crate::clock::{STEADY, Scale, Stamp};
 use crate::span::Ms;
 
-pub(crate) struct Behind {
+pub(crate) struct Strays {
     boot: Boot,
     /// The latest end in the first datagram of such flows, and in any.
     first: Stamp,
@@ -18,7 +18,7 @@ pub(crate) struct Behind {
     watched: Ms,
 }
 
-impl Behind {
+impl Strays {
     pub(crate) fn new(end: Stamp, arrived: Ms) -> Self {
         Self { boot: Boot::UNKNOWN, first: end, newest: end, arrived, watched: 0 }
     }

@@ -1,0 +1,104 @@
+//! On which side of a switch an sFlow sample was taken, where its data source is neither of its interfaces.
+//!
+//! The source is then a bundle's member, or the port under a subinterface, and may sample either way. Taken alone, such a
+//! sample must count. But a packet that is sampled as it comes in can be sampled again only as it leaves. So the sample is of
+//! one side if another source is known to sample its other side.
+//!
+//! A source is known to sample an interface if it is that interface. Failing that, a bundle is the one interface that all
+//! samples of its member name. That is weaker, so it counts only if both sources show it.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+
+use floodwall_flow::{Datagram, Direction, Record};
+use foldhash::fast::FixedState;
+
+use crate::span::{Ms, SECOND};
+
+/// The most sources, and the most sides of interfaces, that are followed for one exporter.
+const MOST: usize = 4_096;
+/// What has not been seen for this long may have been set up afresh.
+const MEMORY: Ms = 60 * SECOND;
+
+/// An agent's address, since its sub-agents share their interfaces' numbers.
+type Agent = Option<IpAddr>;
+
+/// How a source is known to sample an interface.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Proof {
+    Named,
+    Inferred,
+}
+
+#[derive(Default)]
+pub(crate) struct Sides {
+    /// When each interface was last sampled, as an input or not.
+    sampled: HashMap<(Agent, u32, bool, Proof), Ms, FixedState>,
+    /// The interfaces that all of a source's samples have named, and when it last took one.
+    common: HashMap<(Agent, u64), ([Option<u32>; 2], Ms), FixedState>,
+}
+
+impl Sides {
+    /// Gives its direction to each sample that shows it by way of the others.
+    #[inline]
+    pub(crate) fn correct(&mut self, datagram: &mut Datagram, now: Ms) {
+        let agent = datagram.header.stream.agent;
+        let sources = datagram.sample_sources.iter().filter(|source| source.has_record);
+        let mut last = None;
+        for (source, record) in sources.clone().zip(&datagram.records) {
+            let is_input = record.direction == Direction::Ingress;
+            let named = (if is_input { record.input } else { record.output }, is_input);
+            if record.direction != Direction::Unknown
+                && source.id == named.0.into()
+                && last.replace(named) != Some(named)
+            {
+                self.note((agent, named.0, is_input, Proof::Named), now);
+            }
+        }
+        for (source, record) in sources.zip(&mut datagram.records) {
+            if record.direction == Direction::Unknown {
+                record.direction = self.direction((agent, source.id), record, now);
+            }
+        }
+    }
+
+    fn note(&mut self, side: (Agent, u32, bool, Proof), now: Ms) {
+        if self.sampled.len() < MOST || self.sampled.contains_key(&side) {
+            self.sampled.insert(side, now);
+        }
+    }
+
+    fn direction(&mut self, source @ (agent, _): (Agent, u64), record: &Record, now: Ms) -> Direction {
+        let (input, output, own) = (record.input, record.output, self.bundle_of(source, record, now));
+        if let Some(own) = own {
+            self.note((agent, own, own == input, Proof::Inferred), now);
+        }
+        let is_sampled = |interface, is_input, other| {
+            let is_proved = |proof| self.sampled.contains_key(&(agent, interface, is_input, proof));
+            is_proved(Proof::Named) || (own == Some(other) && is_proved(Proof::Inferred))
+        };
+        if input != output && is_sampled(input, true, output) {
+            Direction::Egress
+        } else if is_sampled(output, false, input) {
+            Direction::Ingress
+        } else {
+            Direction::Unknown
+        }
+    }
+
+    /// The one interface that this sample and all of its source's earlier ones name.
+    fn bundle_of(&mut self, source: (Agent, u64), record: &Record, now: Ms) -> Option<u32> {
+        let named = [record.input, record.output];
+        if named.contains(&0) || (self.common.len() >= MOST && !self.common.contains_key(&source)) {
+            return None;
+        }
+        let (common, seen_at) = self.common.entry(source).or_insert((named.map(Some), now));
+        (*common, *seen_at) = (common.map(|it| it.filter(|it| named.contains(it))), now);
+        common[0].xor(common[1])
+    }
+
+    pub(crate) fn tidy(&mut self, now: Ms) {
+        self.sampled.retain(|_, at| now - *at < MEMORY);
+        self.common.retain(|_, (_, at)| now - *at < MEMORY);
+    }
+}
