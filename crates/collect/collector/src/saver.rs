@@ -17,7 +17,7 @@ const BETWEEN_WRITES: Duration = Duration::from_millis(250);
 const AFTER_FAILURE: Duration = Duration::from_secs(5);
 /// Older templates and rates are not used. Routers may have changed since, and a stale rate is a false count.
 const LEARNED_LASTS_MS: i64 = 3_600_000;
-/// They are saved this often even if unchanged, to show that they are current. Other collectors' rates from after that can outdate them.
+/// They are saved this often even if unchanged, to show that they are current.
 const LEARNED_RENEWED_MS: i64 = 10_000;
 
 type Write = Pin<Box<dyn Future<Output = Result<Store, DiskError>> + Send>>;

@@ -36,6 +36,7 @@ mod strays;
 mod stream;
 mod succession;
 mod tallies;
+mod terms;
 mod timeline;
 mod twins;
 mod usual;

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Record;
+use crate::{RateSubject, Record};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -64,6 +64,10 @@ pub struct Datagram {
     pub higher_rate: Option<u16>,
     /// Some records have no rate of their own, and depend on options.
     pub rate_from_options: bool,
+    /// Some of those may have another rate by now: see [`Decoder::set_rivals`](crate::Decoder::set_rivals).
+    pub has_rival_rate: bool,
+    /// The rates that its options announced.
+    pub rates: Vec<(RateSubject, NonZeroU32)>,
     /// The announced rates that its options replaced.
     pub rate_changes: Vec<RateChange>,
     /// Every flow record or flow sample in the datagram, skipped ones too.
@@ -88,7 +92,8 @@ impl Datagram {
         self.records.clear();
         self.misfits.clear();
         (self.rate_in_field_34, self.rate_from_options, self.times_count_back) = (false, false, false);
-        self.higher_rate = None;
+        (self.higher_rate, self.has_rival_rate) = (None, false);
+        self.rates.clear();
         self.rate_changes.clear();
         self.sample_sources.clear();
         (self.flow_records, self.options_records, self.template_records) = (0, 0, 0);
@@ -125,6 +130,8 @@ impl Default for Datagram {
             times_count_back: false,
             higher_rate: None,
             rate_from_options: false,
+            has_rival_rate: false,
+            rates: Vec::new(),
             rate_changes: Vec::new(),
             flow_records: 0,
             options_records: 0,

@@ -6,7 +6,7 @@ use crate::announced::{Announced, Pass};
 use crate::field::{Number, Offsets, Row, id};
 use crate::omissions::Statement;
 use crate::rates::{RateFields, Rates, Scope};
-use crate::{Header, RateChange, Timeouts};
+use crate::{Header, RateChange, RateSubject, StreamId, Timeouts};
 
 /// The selector algorithm (field 304) that keeps every packet whose fields match.
 const PROPERTY_MATCH: u64 = 5;
@@ -92,6 +92,24 @@ impl OptionsLayout {
             && announced.note_omissions((sampler, scope), Statement { template, second, states }, changes);
         self.apply_selection(record, &mut announced.rates, pass) | new_rate | has_lapsed | is_omitted
             || before != (announced.timeouts, announced.boot_unix_ms)
+    }
+
+    /// The rate that a record states, for each subject that it names.
+    pub(crate) fn rates(
+        &self,
+        record: &Row,
+        stream: StreamId,
+    ) -> impl Iterator<Item = (RateSubject, NonZeroU32)> {
+        let StreamId { format, domain, .. } = stream;
+        let sequence = self.sequence.get(record).filter(|_| self.stages.len() <= 1);
+        let subjects = [
+            Some((self.sampler.get(record), self.scope(record, domain))),
+            sequence.map(|it| (Some(it), Scope::Sequence)),
+        ];
+        let rate = self.rate.and_then(|rate| rate.read(record));
+        subjects
+            .into_iter()
+            .filter_map(move |subject| Some((RateSubject { format, domain, subject: subject? }, rate?)))
     }
 
     /// Notes what a record says of a selection sequence or a filter (RFC 5476, section 6.5).

@@ -2,6 +2,7 @@
 //!
 //! Sets are walked by their lengths, because v9's count of records is often wrong.
 
+use std::cell::Cell;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 
@@ -178,8 +179,12 @@ impl Reader<'_> {
             Layout::Flow(layout) => {
                 let announcements = || self.sessions.announcements(self.key);
                 let by_interface = announcements().any(|announced| announced.rates.vary_by_interface());
-                let look_up =
-                    |selection| announcements().find_map(|announced| announced.rates.find(selection));
+                let has_rival = Cell::new(self.out.has_rival_rate);
+                let look_up = |selection| {
+                    let (rate, differs) = announcements().find_map(|it| it.rates.find_lower(selection))?;
+                    has_rival.update(|any| any || differs);
+                    Some(rate)
+                };
                 let rates = RateFinder {
                     look_up,
                     found: &FoundRates::default(),
@@ -188,7 +193,9 @@ impl Reader<'_> {
                     by_interface,
                     of_flows: announcements().any(|announced| announced.rates.are_of_flows()),
                 };
-                flows(template, layout, rates, body, self.scratch, self.out)
+                let result = flows(template, layout, rates, body, self.scratch, self.out);
+                self.out.has_rival_rate = has_rival.get();
+                result
             }
             Layout::Options(layout) => {
                 let (template, layout) = (template.clone(), layout.clone());
@@ -196,6 +203,7 @@ impl Reader<'_> {
                 for record in rows.iter() {
                     self.out.options_records += 1;
                     let (header, pass) = (self.out.header, self.pass);
+                    self.out.rates.extend(layout.rates(record, header.stream));
                     let changes = &mut self.out.rate_changes;
                     self.sessions.announce(self.key, |announced| {
                         layout.apply(record, (&header, id), announced, pass, changes)

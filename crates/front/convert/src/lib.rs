@@ -62,6 +62,7 @@ fn step_for(name: &str, stamp: u32) -> Option<Step> {
         ("collector", 1) => steps![to_v070::collector::convert, collector::convert],
         ("collector", 2) => steps![to_v070::collector::convert_from_v060, collector::convert],
         ("collector", 3) => collector::convert,
+        ("rosters", 1) => collector::convert_copies,
         // A saved minute never changes, and a month of them would take long to write again.
         (ARCHIVE, 1) => |_| Ok(()),
         _ => return None,

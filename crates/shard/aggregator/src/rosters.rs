@@ -13,7 +13,7 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableErro
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const ROSTERS: TableDefinition<&str, &[u8]> = TableDefinition::new("rosters");
 
 type ByCollector = BTreeMap<NodeName, Bytes>;

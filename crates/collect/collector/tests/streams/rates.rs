@@ -84,10 +84,54 @@ async fn a_new_rate_that_is_heard_on_an_empty_disk_is_a_change() {
     assert_eq!(is_blocked_after_an_empty_disk(2_000).await, [false; 2]);
 }
 
+/// Each collector has been told its rate once. So two samplers send the same bytes as one whose rate went from 1 in 1,000 to 1 in
+/// 4,000 and back, with timers that told each collector only a part of that. Its traffic is at half of the limit.
 #[tokio::test(start_paused = true)]
-#[should_panic = "left: [false, false]"]
-async fn known_issue_a_rate_is_no_newer_for_being_heard_on_an_empty_disk() {
-    assert_eq!(is_blocked_after_an_empty_disk(1_000).await, [true; 2]);
+async fn two_samplers_equal_a_change_between_announcements_which_gets_the_lower_rate() {
+    assert_eq!(is_blocked_after_an_empty_disk(1_000).await, [false; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_samplers_that_have_been_announced_in_turn_keep_their_rates() {
+    let rounds = |first: i64, last: i64, rate| {
+        Vec::from_iter((first..last).step_by(3_000).map(|at| (at..at + 100, rate)))
+    };
+    let quiet = Export { senders: Senders::Flood(22_000, 1 << 24), ..Export::new(Ipfix, 0..26_000) };
+    let second =
+        Export { announces: rounds(1_000, 20_000, 1_000), seed: 1, during: 0..20_000, ..quiet.second() };
+    let mut rig = Rig::start(&[Export { announces: rounds(0, 12_000, 4_000), ..quiet }, second], 50).await;
+    rig.run_until(12_000).await;
+    rig.kill_collector(0);
+    rig.run_until(18_000).await;
+    rig.start_collector(0);
+    rig.run_until(26_000).await;
+    assert!(rig.crossed_at.is_some());
+}
+
+/// The second collector is told 1 in 1,000 before and after the first is told 1 in 4,000, and never hears of that.
+#[tokio::test(start_paused = true)]
+async fn a_rate_that_is_only_repeated_outdates_one_that_came_in_between() {
+    for restarts in [false, true] {
+        let export = Export { senders: Senders::Flood(28_000, 1 << 24), ..Export::new(Ipfix, 0..36_000) };
+        let first = Export { announces: vec![(0..1_000, 1_000), (11_000..12_000, 4_000)], ..export.clone() };
+        let second = Export {
+            announces: vec![(0..1_000, 1_000), (23_000..24_000, 1_000)],
+            during: 0..27_000,
+            ..export.second()
+        };
+        let mut rig = Rig::start(&[first, second], 50).await;
+        rig.run_until(16_000).await;
+        rig.kill_collector(0);
+        if restarts {
+            rig.kill_collector(1);
+            rig.run_until(20_000).await;
+            rig.start_collector(1);
+        }
+        rig.run_until(28_000).await;
+        rig.start_collector(0);
+        rig.run_until(36_000).await;
+        assert_eq!(rig.crossed_at, None, "{restarts}");
+    }
 }
 
 /// The path to the first collector is cut from 8 to 20 s. By the first rate the router has twice the limit from then on.

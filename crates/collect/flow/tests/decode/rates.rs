@@ -207,3 +207,18 @@ fn a_v9_router_that_booted_at_another_time_lends_nothing() {
         assert_eq!(rate(&mut link, 256, &[]), None);
     }
 }
+
+#[test]
+fn a_rival_rate_lowers_only_its_own_samplers_records() {
+    let (mut link, sampler) = (Link::new(Ipfix), |id| number(48, 1, id));
+    let announce =
+        |link: &mut Link, id, rate| link.send(&[Ipfix.system_options(&[sampler(id), number(50, 4, rate)])]);
+    let [first, _] = [1, 2].map(|id| announce(&mut link, id, 4000).rates[0].0);
+    for (rival, lower) in [(1000, 1000), (8000, 4000)] {
+        link.decoder.set_rivals(link.source.ip(), &[(first, std::num::NonZeroU32::new(rival))].into());
+        for (id, expected) in [(1, (Some(lower), true)), (2, (Some(4000), false))] {
+            let datagram = link.send(&[Ipfix.described(256, &flow(&[sampler(id)]))]);
+            assert_eq!((datagram.records[0].sampling_rate.map(u32::from), datagram.has_rival_rate), expected);
+        }
+    }
+}
