@@ -384,8 +384,10 @@ impl Front {
         // Few flows show less disorder than there is.
         let is_sure = behind > HARMLESS && behind - most > if self.rate() > THIN { CREDIT } else { SECOND };
         let on_time = if is_sure { CREDIT } else { HARMLESS + CREDIT };
-        // A step back leaves the front late, unless the delay has changed too.
-        if is_on_time && !is_disturbed && self.distance() - self.usual_distance() <= on_time {
+        // A step back leaves the front late, unless the delay has changed too. So does a flow that has just left early, but no
+        // later than it was before that.
+        let usual = self.usual_distance().max(self.earlier_distance());
+        if is_on_time && !is_disturbed && self.distance() - usual <= on_time {
             return None;
         }
         if is_unusual {
@@ -394,9 +396,10 @@ impl Front {
         is_sure.then_some(behind - most)
     }
 
-    /// See [`Order`].
+    /// See [`Order`]. Slow bursts that keep no timer are a cache's scans, also while they hold only single packets.
     pub(super) fn is_ordered(&self) -> bool {
-        self.order.is_kept(self.arrived)
+        let is_scanned = self.usual_pause > SECOND / 2 && self.unevenness() > EXACT && !self.timer.is_shown;
+        !is_scanned && self.order.is_kept(self.arrived)
     }
 
     /// By how much its pauses usually differ, beyond a path's jitter.

@@ -11,6 +11,9 @@
 
 use std::net::IpAddr;
 
+use floodwall_flow::Record;
+
+use super::crowd::{ALONE, Crowd, GROUPS, JUDGED, LONGEST, Verdict, group_of};
 use super::stall::{DATAGRAM, SLOWED, Tally};
 use super::{MISSED, USUAL};
 use crate::clock::{EXACT, STEADY};
@@ -18,14 +21,6 @@ use crate::span::{Ms, SECOND, Span};
 
 /// An agent has a usual pace if it has not paused for this long.
 const EVEN: Ms = 2 * SECOND;
-/// Pauses that have gone on for this long are its rhythm.
-const LONGEST: Ms = 60 * SECOND;
-/// Its speed is judged over this much time.
-const JUDGED: Ms = 200;
-/// For how long a group is doubted that is alone in outrunning its usual pace. That leaves a second to prove a flood.
-const ALONE: Ms = 2 * SECOND;
-/// Destinations are told apart in so many groups.
-const GROUPS: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Arrears {
@@ -33,6 +28,9 @@ pub(crate) struct Arrears {
     ran: Ms,
     last_samples: f32,
     debt: Option<Box<Debt>>,
+    crowd: Crowd,
+    /// What that says of the last datagram.
+    pub(super) verdict: Verdict,
 }
 
 struct Debt {
@@ -65,12 +63,15 @@ struct Debt {
 impl Arrears {
     /// Takes a datagram's samples and the `gap` before them, from an agent with this `pace` and `usual_gap` of late.
     #[inline]
-    pub(super) fn observe(&mut self, samples: f32, gap: Ms, pace: f32, usual_gap: Ms) {
-        let (pace, usual_gap) = self.debt.as_ref().map_or((pace, usual_gap), |it| (it.pace, it.usual_gap));
+    pub(super) fn observe(&mut self, records: &[Record], gap: Ms, pace: f32, usual_gap: Ms) {
+        let before = self.debt.as_ref().map(|it| (it.usual_gap, it.pace)).or(self.crowd.usual());
+        let (samples, (usual_gap, pace)) = (records.len() as f32, before.unwrap_or((usual_gap, pace)));
         let is_pause = gap > usual_gap + EXACT && pace * gap as f32 > MISSED;
         if is_pause && self.ran >= EVEN && (1..=EXACT).contains(&usual_gap) {
             self.debt.get_or_insert_with(|| Box::new(Debt::new(pace, usual_gap, self.last_samples)));
+            self.crowd.begin(usual_gap);
         }
+        self.verdict = self.crowd.observe(records, gap, is_pause);
         self.last_samples = samples;
         self.ran = if is_pause { 0 } else { self.ran + gap };
         self.debt.take_if(|debt| !debt.goes_on(samples, gap, is_pause));
@@ -78,13 +79,20 @@ impl Arrears {
 
     /// The time whose samples may be late, up to a datagram that was `sent` then.
     pub(crate) fn misplaced(&self, sent: Ms) -> Option<Span> {
-        let debt = self.debt.as_ref().filter(|debt| debt.most > 0.0)?;
-        Some(Span { from: sent - debt.behind_for, to: sent })
+        let debt = self.debt.as_ref().filter(|debt| debt.most > 0.0).map(|debt| debt.behind_for);
+        let owed =
+            self.crowds_lag().filter(|_| matches!(self.verdict, Verdict::Backlog { is_owed: true, .. }));
+        Some(Span { from: sent - debt.max(owed)?, to: sent })
+    }
+
+    /// How old the last datagram's samples may be, if they are a [`Crowd`]'s backlog.
+    pub(super) fn crowds_lag(&self) -> Option<Ms> {
+        if let Verdict::Backlog { age, .. } = self.verdict { Some(age) } else { None }
     }
 
     /// Takes each sample of the last datagram, while some are [`misplaced`](Self::misplaced).
     pub(crate) fn is_backlog(&mut self, dst: IpAddr) -> bool {
-        self.debt.as_mut().is_some_and(|debt| debt.is_backlog(group_of(dst)))
+        self.debt.as_mut().is_some_and(|debt| debt.most > 0.0 && debt.is_backlog(group_of(dst)))
     }
 }
 
@@ -173,12 +181,4 @@ impl Debt {
         others.add(but_group(&self.sent), self.run.time);
         others.fewest() > USUAL.0 * others.at(pace)
     }
-}
-
-fn group_of(dst: IpAddr) -> usize {
-    let octets = match dst {
-        IpAddr::V4(dst) => dst.to_ipv6_mapped().octets(),
-        IpAddr::V6(dst) => dst.octets(),
-    };
-    xxhash_rust::xxh3::xxh3_64(&octets) as usize % GROUPS
 }

@@ -109,12 +109,6 @@ fn three_quarters_is_not_blocked_just_before_a_fault_shows() {
 }
 
 #[test]
-#[should_panic(expected = "2 failed")]
-fn known_issue_three_quarters_is_not_blocked_behind_a_slow_timer() {
-    for_each_seed([60_000_243, 108_002_669].into_iter(), check_step_beside_a_fault);
-}
-
-#[test]
 fn a_delay_does_not_make_flows_from_before_a_step_back_believable() {
     assert_eq!(play(&mut Dice::new(100_007_644)), Ok(false));
 }

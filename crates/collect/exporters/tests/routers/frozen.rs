@@ -69,21 +69,20 @@ fn a_long_stall_whose_uptime_stands_still_as_a_path_drains_equals_a_delayed_floo
     assert!(block_of(flood).is_some_and(|at| at <= due));
 }
 
-fn assert_nobody_is_blocked(lengths: &[i64]) {
-    let stalls = lengths.iter().flat_map(|length| [2, 3, 4].map(|speed| (*length, speed)));
+#[test]
+fn an_uptime_that_stands_still_as_a_path_drains_blocks_nobody() {
+    let stalls = [300, 500, 700, 1_000, 1_500, 2_000]
+        .iter()
+        .flat_map(|length| [2, 3, 4].map(|speed| (*length, speed)));
     let blocked =
         Vec::from_iter(stalls.filter(|&(length, speed)| block_of(stalled(length, speed)).is_some()));
     assert!(blocked.is_empty(), "{} were blocked: {blocked:?}", blocked.len());
 }
 
+/// Caution that spared these would also miss twice a limit for two seconds, which has a third more samples in twice the time.
 #[test]
-fn an_uptime_that_stands_still_as_a_path_drains_blocks_nobody() {
-    assert_nobody_is_blocked(&[300, 500, 700, 1_000, 1_500, 2_000]);
-}
-
-/// Their twins have bursts in a disturbance, which are too short to be owed so early a block.
-#[test]
-#[should_panic(expected = "2 were blocked")]
-fn known_issue_an_uptime_that_stands_still_for_three_seconds_blocks_nobody() {
-    assert_nobody_is_blocked(&[3_000]);
+fn a_stall_of_three_seconds_whose_uptime_stands_still_equals_a_delayed_burst_which_is_blocked() {
+    let burst = flooded(4, 1_000, 3_000);
+    assert!(stalled(3_000, 4) == burst);
+    assert!(block_of(burst).is_some());
 }

@@ -2,6 +2,7 @@
 
 mod agents;
 mod behind;
+mod bounds;
 mod bursts;
 mod cache;
 mod caches;
@@ -19,6 +20,7 @@ mod loss;
 mod mix;
 mod mixes;
 mod oddities;
+mod pairs;
 mod pieces;
 mod piles;
 mod polls;

@@ -18,6 +18,11 @@ pub(crate) const FOLLOWED_IN: i64 = 5_000;
 /// An exporter is steady while its clock and its arrivals keep their distance to within this.
 pub(crate) const STEADY: i64 = 100;
 
+/// Whole seconds may hide a step back of under two. Nothing is promised if that is over 0.6 s, so such a step is shortened.
+pub(crate) fn shown_or_short(step: i64) -> i64 {
+    if (-2_000..-600).contains(&step) { step * 3 / 10 } else { step }
+}
+
 #[derive(Clone)]
 pub(crate) struct Dice {
     rolls: i64,
@@ -25,11 +30,18 @@ pub(crate) struct Dice {
     pub(crate) format: Option<Format>,
     /// Every disturbed mix has one fault more, and each begins soon after the one before, or after its slower path ends.
     pub(crate) is_close: bool,
+    /// Only the fault in this place is kept, and it is one in which nothing may ever be blocked falsely.
+    pub(crate) single: Option<usize>,
 }
 
 impl Dice {
     pub(crate) fn new(seed: i64) -> Self {
-        Self { rolls: seed << 32, format: None, is_close: false }
+        Self { rolls: seed << 32, format: None, is_close: false, single: None }
+    }
+
+    /// See [`Self::single`].
+    pub(crate) fn with_only(&self, place: usize) -> Self {
+        Self { single: Some(place), ..self.clone() }
     }
 
     pub(crate) fn roll(&mut self, range: Range<i64>) -> i64 {
@@ -153,6 +165,12 @@ impl Mix {
         if matches!(mix.format, Format::NetflowV5 | Format::NetflowV9) && dice.roll(0..3) == 0 {
             let by = dice.pick(&[-1, 1]) * dice.pick(&[150, 300, 1_000, 3_000, 3_600_000]);
             mix.faults.push((dice.roll(FAULTS), Fault::DayStep { by }));
+        }
+        if let Some(place) = dice.single {
+            mix.faults = vec![mix.faults[place % mix.faults.len()]];
+            if let (Format::Ipfix, Fault::Step { by }) = (mix.format, &mut mix.faults[0].1) {
+                *by = shown_or_short(*by);
+            }
         }
         mix
     }

@@ -44,12 +44,10 @@ replay! {
     one_second_is_blocked_11010473: check_one_second(11_010_473);
     a_step_ahead_before_an_idle_routers_first_flow_hides_no_burst: check_one_second(4_017);
     a_steady_step_that_takes_back_a_tick_hides_no_burst: check_one_second(105_000_605, Ipfix);
-    known_issue_one_second_is_blocked_though_an_uneven_scan_looks_like_a_step: check_burst(106_004_587) => "blocked at None";
-    known_issue_one_second_is_blocked_though_a_netflow_step_stretches_it: check_one_second(90_000_296) => "blocked at None";
+    one_second_is_blocked_though_an_uneven_scan_looks_like_a_step: check_burst(106_004_587);
     a_small_step_ahead_is_no_late_turn: check_one_second(32_000_126, Sflow);
     a_burst_as_an_agent_begins_is_blocked: check_one_second(50_002_217);
     a_new_caches_first_round_hides_no_burst: check_one_second(50_001_759);
-    known_issue_one_second_is_blocked_though_a_step_stretches_it: check_one_second(44_002_920, Ipfix) => "blocked at None";
     known_issue_a_lasting_flood_is_blocked_in_time_12019644: check_lasting_when_disturbed(12_019_644) => "due at";
     a_lasting_flood_is_blocked_in_time_12016829: check_lasting_when_disturbed(12_016_829);
     known_issue_a_lasting_flood_is_blocked_in_time_10013992: check_lasting_when_disturbed(10_013_992) => "due at";
@@ -74,8 +72,6 @@ replay! {
     a_delay_that_a_step_takes_into_the_offset_keeps_its_doubt: check_disturbed_windows(104_007_579, Ipfix);
     a_step_that_passes_for_a_coarse_clocks_drift_spoils_windows: check_disturbed_windows(104_009_628, Ipfix);
     a_fall_in_a_doubt_spoils_windows_until_it_is_made_up: check_disturbed_windows(107_006_496, Ipfix);
-    known_issue_complete_windows_are_right_108001397: check_disturbed_windows(108_001_397, Ipfix) => "was placed at";
-    known_issue_complete_windows_are_right_108002226: check_disturbed_windows(108_002_226, Ipfix) => "was placed at";
     a_step_back_in_a_stall_leaves_earlier_windows_right: check_disturbed_windows(50_010_643);
     a_step_in_a_backlog_spoils_all_of_its_windows: check_disturbed_windows(51_005_397);
     a_rise_that_is_followed_in_parts_spoils_windows: check_disturbed_windows(51_008_717);
@@ -144,23 +140,12 @@ replay! {
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);
     nine_tenths_is_not_blocked_after_an_agents_steady_step: check_nine_tenths(90_015_718);
-    known_issue_three_quarters_in_an_agents_stall_is_not_blocked: check_three_quarters(130_013_367) => "blocked at";
-    known_issue_three_quarters_in_an_agents_starvation_is_not_blocked: check_in_any_trouble(130_005_629) => "RandomBlocked";
-    known_issue_three_quarters_in_an_agents_two_delays_is_not_blocked: check_in_any_trouble(130_013_425) => "ThreeQuartersCross";
     known_issue_an_agents_burst_is_blocked_while_other_traffic_pulses: check_one_second(130_005_393) => "blocked at None";
     known_issue_an_agents_flood_is_blocked_just_after_a_queue: check_two_seconds(130_006_357) => "blocked at None";
-    known_issue_prompt_sflow_leaves_windows_right_when_starved: check_in_any_trouble(130_001_091) => "(Window,";
-    known_issue_slow_turns_leave_windows_right_in_two_delays: check_in_any_trouble(130_011_290) => "(Window,";
-    known_issue_slow_turns_leave_windows_right_in_three_drains: check_in_any_trouble(130_015_906) => "(Window,";
-    known_issue_three_quarters_in_an_agents_drain_is_not_blocked: check_in_any_trouble(130_017_492) => "ThreeQuartersCross";
     known_issue_two_seconds_are_blocked_in_a_delay_after_a_stall: check_two_seconds(17_212) => "blocked at None";
     known_issue_two_seconds_are_blocked_behind_a_starved_router: check_in_any_trouble(90_010_860) => "MissedFrom100";
     known_issue_an_agents_burst_is_blocked_in_its_first_second: check_one_second(90_015_346) => "blocked at None";
     known_issue_an_agents_flood_is_blocked_in_delayed_turns: check_in_any_trouble(14_667) => "MissedAt20";
-    known_issue_complete_windows_are_right_7469: check_disturbed_windows(7_469) => "was placed at";
-    known_issue_complete_windows_are_right_6820: check_in_any_trouble(6_820) => "(Window,";
-    known_issue_prompt_sflow_leaves_windows_right_after_two_stalls: check_disturbed_windows(90_019_620) => "was placed at";
     a_lasting_flood_is_blocked_in_time_in_a_drain: check_lasting_when_disturbed(130_000_268, Sflow);
     a_lasting_flood_is_blocked_in_time_after_a_drain: check_lasting_when_disturbed(130_000_191, Sflow);
-    known_issue_prompt_sflow_leaves_windows_right_in_a_thin_streams_delay: check_in_any_trouble(19_831) => "(Window,";
 }

@@ -86,7 +86,7 @@ pub(crate) fn check_bursts(dice: &mut Dice) -> Result<(), String> {
 
 /// A cache has had only single packets, which leave in order. Then sixteen hosts get short floods, one after another, and half
 /// of those are in flows that meet the active timeout.
-fn check_floods_that_bring_disorder(dice: &mut Dice, hosts: Range<i64>) -> Result<(), String> {
+pub(crate) fn check_first_disorder(dice: &mut Dice) -> Result<(), String> {
     let began = 200 + dice.roll(0..100);
     let scans = (0, || dice.roll(600..1_400));
     let rig = play((1_000, 1_000), scans, began..began + 4_600, |tick, sample| {
@@ -99,33 +99,22 @@ fn check_floods_that_bring_disorder(dice: &mut Dice, hosts: Range<i64>) -> Resul
             }
         }
     });
-    check_blocked(&rig, hosts, 200.0)
+    check_blocked(&rig, 0..16, 200.0)
 }
 
 #[test]
-fn a_cache_is_not_taken_for_ordered_while_its_flows_leave_out_of_order() {
-    for_each_seed(0..99, |dice| check_floods_that_bring_disorder(dice, 5..16));
+fn floods_that_first_put_a_cache_out_of_order_are_blocked() {
+    for_each_seed(0..200, check_first_disorder);
 }
 
+/// Their first six scans were as even as a timer's, by chance.
 #[test]
-#[should_panic(expected = "failed")]
-fn known_issue_floods_that_first_put_a_cache_out_of_order_are_blocked() {
-    for_each_seed(0..100, |dice| check_floods_that_bring_disorder(dice, 0..5));
-}
-
-#[test]
-#[should_panic(expected = "1 failed")]
-fn known_issue_floods_that_first_put_a_cache_out_of_order_hide_no_later_one() {
-    for_each_seed(99..100, |dice| check_floods_that_bring_disorder(dice, 5..16));
+#[should_panic(expected = "3 failed")]
+fn known_issue_floods_are_blocked_behind_a_cache_that_began_like_a_timer() {
+    for_each_seed([408, 595, 1_349].into_iter(), check_first_disorder);
 }
 
 #[test]
 fn bursts_are_blocked_behind_a_cache_whose_scans_wander() {
-    for_each_seed(0..100, check_bursts);
-}
-
-#[test]
-#[should_panic(expected = "2 failed")]
-fn known_issue_one_second_is_blocked_behind_any_cache_whose_scans_wander() {
-    for_each_seed([348, 374].into_iter(), check_bursts);
+    for_each_seed((0..100).chain([348, 374, 479]), check_bursts);
 }

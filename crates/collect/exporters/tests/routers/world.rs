@@ -8,7 +8,7 @@ use std::ops::Range;
 use floodwall_flow::Format;
 
 use crate::hidden::Twin;
-use crate::mix::{Dice, END, STEADY};
+use crate::mix::{Dice, END, STEADY, shown_or_short};
 use crate::rig::{Rig, Router};
 use crate::unshown::{Sent, unshown_steps};
 use crate::wire::{Head, Item};
@@ -106,7 +106,7 @@ impl World {
         let count = if trouble == Trouble::None { 0 } else { dice.roll(1..4) };
         let (fewest, most) =
             dice.pick(&[(20, 21), (300, 301), (50, 1_000), (300, 4_000)][..3 + usize::from(is_sflow)]);
-        Self {
+        let mut world = Self {
             kind,
             timer,
             buffer,
@@ -118,7 +118,13 @@ impl World {
             polls: is_sflow && dice.pick(&[false, true]),
             others: fewest..most,
             faults: (0..count).map(|_| Fault::draw(dice, trouble)).collect(),
+        };
+        if let Some(place) = dice.single {
+            world.faults = vec![world.faults[place % world.faults.len()]];
+            let steps = world.faults.iter_mut().filter(|it| it.trouble == Trouble::Step);
+            steps.filter(|_| kind.format() == Format::Ipfix).for_each(|it| it.size = shown_or_short(it.size));
         }
+        world
     }
 
     pub(crate) fn format(&self) -> Format {

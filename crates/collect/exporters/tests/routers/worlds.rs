@@ -209,7 +209,10 @@ fn every_kind_of_exporter_keeps_the_promises_when_steady_and_in_stalls() {
 pub(crate) fn check_in_any_trouble(dice: &mut Dice) -> Result<(), String> {
     let kinds =
         Vec::from_iter(KINDS.into_iter().filter(|kind| dice.format.is_none_or(|it| it == kind.format())));
-    let (kind, trouble) = (dice.pick(&kinds), dice.pick(&TROUBLES));
+    let (kind, mut trouble) = (dice.pick(&kinds), dice.pick(&TROUBLES));
+    if dice.single.is_some() && matches!(trouble, Trouble::None | Trouble::Starve) {
+        trouble = Trouble::Drain;
+    }
     Trial::run(dice, kind, trouble).verdict()
 }
 
@@ -254,19 +257,6 @@ fn agents_that_long_runs_have_found_keep_the_promises() {
 }
 
 #[test]
-#[should_panic(expected = "2 failed")]
-fn known_issue_slow_turns_leave_complete_windows_right() {
-    for_each_seed([90_014_718, 90_015_845].into_iter(), check_in_any_trouble);
-}
-
-/// One keeps a pace that chance had lifted, and the other holds its samples for a second, as a steady agent may.
-#[test]
-#[should_panic(expected = "2 failed")]
-fn known_issue_a_hidden_backlog_is_in_no_complete_window() {
-    for_each_seed([90_004_049, 90_007_256].into_iter(), check_in_any_trouble);
-}
-
-#[test]
 fn an_even_drain_that_does_not_show_blocks_nobody() {
     for_each_seed([90_004_049, 90_007_256].into_iter(), |dice| {
         let (kind, trouble) = (dice.pick(&KINDS), dice.pick(&TROUBLES));
@@ -274,30 +264,6 @@ fn an_even_drain_that_does_not_show_blocks_nobody() {
         assert!(trial.wrongs.iter().all(|(wrong, _)| *wrong != Wrong::TwinBlocked));
         trial.wrongs.retain(|(wrong, _)| *wrong != Wrong::Window);
         trial.verdict()
-    });
-}
-
-#[test]
-#[should_panic(expected = "[(Window, 18507)]")]
-fn known_issue_a_hidden_backlog_of_a_starved_agent_is_in_no_complete_window() {
-    Trial::run(&mut Dice::new(35 << 24 | 5_355), Kind::Turns, Trouble::Starve).verdict().unwrap();
-}
-
-#[test]
-#[should_panic(expected = "[(Window, 18951)]")]
-fn known_issue_a_hidden_backlog_of_a_prompt_agent_is_in_no_complete_window() {
-    Trial::run(&mut Dice::new(52_000_690), Kind::Sflow, Trouble::Starve).verdict().unwrap();
-}
-
-#[test]
-#[should_panic(expected = "MissedFrom100")]
-fn known_issue_two_seconds_near_an_agents_stall_are_blocked() {
-    for_each_seed(0..20, |dice| {
-        let wrongs = Trial::run(dice, Kind::Sflow, Trouble::Drain).wrongs;
-        wrongs
-            .iter()
-            .find(|(wrong, _)| *wrong == Wrong::MissedFrom100)
-            .map_or(Ok(()), |it| Err(format!("{it:?}")))
     });
 }
 

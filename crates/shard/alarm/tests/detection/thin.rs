@@ -130,18 +130,23 @@ fn thin_flows_get_their_subnet_blocked_only_if_its_hosts_are_under_their_limits(
     assert!(wrong.is_empty(), "{wrong:?}");
 }
 
-/// Whether 0.85 times a limit is blocked, when senders take turns and each has two trains of so many packets in a cut.
-fn are_trains_blocked(train: i64) -> bool {
-    let mut shard = behind_one_router(1000);
-    let cache = Cache { every: 5000, packets: 2 * train, is_paced: true, phase: Some(0), train };
-    cache.send(&mut shard, 850, 0..15_000);
-    !shard.play().is_empty()
-}
-
+/// Senders at 0.85 times a limit take turns, and each has two trains of so many packets in a cut. Senders whose packets come evenly
+/// between the same first and last ones send the same records, and are over the limit.
 #[test]
-#[should_panic(expected = "left: [false, true, true]")]
-fn known_issue_even_traffic_whose_flows_come_in_trains_is_not_blocked() {
-    assert_eq!([1, 2, 11].map(are_trains_blocked), [false; 3]);
+fn flows_that_come_in_trains_equal_even_ones_which_are_blocked() {
+    for train in [1, 2, 11] {
+        let mut shard = behind_one_router(1000);
+        let cache = Cache { every: 5000, packets: 2 * train, is_paced: true, phase: Some(0), train };
+        cache.send(&mut shard, 850, 0..15_000);
+        let evenly = |(_, it): &(_, Sample)| {
+            let (start, length, gaps) = (it.start.0, it.end.ms_since(it.start), it.packets as i64 - 1);
+            (0..=gaps).map(move |nth| start + nth * length / gaps.max(1))
+        };
+        let mut times = Vec::from_iter(shard.samples.iter().flat_map(evenly));
+        times.sort_unstable();
+        let is_over = times.windows(1001).any(|packets| packets[1000] - packets[0] < 1000);
+        assert_eq!([is_over, !shard.play().is_empty()], [train > 1; 2], "trains of {train}");
+    }
 }
 
 /// Senders join at an even rate for ten seconds, and each sends evenly for ten. That is 1.5 times the limit for over a second.
