@@ -22,6 +22,7 @@ const MEMORY: Ms = 60 * SECOND;
 
 /// An agent's address, since its sub-agents share their interfaces' numbers.
 type Agent = Option<IpAddr>;
+type Interfaces = [Option<u32>; 2];
 
 /// How a source is known to sample an interface.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -35,7 +36,7 @@ pub(crate) struct Sides {
     /// When each interface was last sampled, as an input or not.
     sampled: HashMap<(Agent, u32, bool, Proof), Ms, FixedState>,
     /// The interfaces that all of a source's samples have named, and when it last took one.
-    common: HashMap<(Agent, u64), ([Option<u32>; 2], Ms), FixedState>,
+    common: HashMap<(Agent, u64), (Interfaces, Ms), FixedState>,
 }
 
 impl Sides {

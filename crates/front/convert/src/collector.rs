@@ -40,12 +40,14 @@ pub(crate) fn convert_copies(transaction: &WriteTransaction) -> Result {
 }
 
 type ByName<T> = BTreeMap<IpAddr, T>;
+/// Their names, lags, silences, sources and former names, and the busy agents.
+type Exporters =
+    (BTreeSet<IpAddr>, ByName<i64>, ByName<Epoch>, ByName<IpAddr>, ByName<IpAddr>, BTreeSet<IpAddr>);
 type Domain = (IpAddr, Format, u32);
 
 #[derive(Deserialize)]
 struct OldRoster {
-    exporters:
-        (BTreeSet<IpAddr>, ByName<i64>, ByName<Epoch>, ByName<IpAddr>, ByName<IpAddr>, BTreeSet<IpAddr>),
+    exporters: Exporters,
     _digests: BTreeSet<u64>,
     _dated_digests: BTreeMap<(Domain, u64), (Time, Option<Epoch>)>,
     streams: BTreeMap<StreamId, Option<Epoch>>,

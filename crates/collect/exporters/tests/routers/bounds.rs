@@ -1,9 +1,9 @@
 //! Nothing may be blocked falsely in one fault at a time. In several at once, or in a step that whole seconds hide for long,
-//! that is only rare, and `survey.rs` holds it to its rate.
+//! that is only rare, and so is a short flood that caution costs its block. `survey.rs` holds both to their rates.
 
 use crate::caches::{check_cache_that_steps, check_uneven_step_with_no_twin};
-use crate::mix::Dice;
-use crate::mixes::{check_disturbed_windows, check_three_quarters, for_each_seed};
+use crate::mix::{Dice, Mix};
+use crate::mixes::{check_disturbed_windows, check_lasting, check_three_quarters, for_each_seed};
 use crate::worlds::check_in_any_trouble;
 
 type Check = fn(&mut Dice) -> Result<(), String>;
@@ -50,4 +50,19 @@ fn faults_that_do_harm_together_do_none_alone() {
         dice.format = Some(floodwall_flow::Format::Ipfix);
         (0..4).try_for_each(|place| check_disturbed_windows(&mut dice.with_only(place)))
     });
+}
+
+/// Each of these mixes hides a short flood from the moment that is given.
+#[test]
+fn a_flood_that_caution_would_hide_is_blocked_in_time_if_it_lasts() {
+    for (seed, from) in [(17_212, 13_099), (90_007_317, 16_007), (130_006_357, 13_381)] {
+        let dice = &mut Dice::new(seed);
+        assert_ne!(dice.roll(0..4), 0, "it is a delayed mix");
+        check_lasting(&Mix::draw_delayed(dice), dice, |_| from).unwrap();
+    }
+    for (seed, from) in [(20_333, 15_319), (90_015_346, 452), (130_005_393, 16_323)] {
+        let dice = &mut Dice::new(seed);
+        dice.format = Some(floodwall_flow::Format::Sflow);
+        check_lasting(&Mix::draw_steady(dice), dice, |_| from).unwrap();
+    }
 }

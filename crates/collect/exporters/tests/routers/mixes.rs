@@ -128,7 +128,11 @@ pub(crate) fn check_one_second(dice: &mut Dice) -> Result<(), String> {
     check_burst(&mix, dice, worth, 12, 1_000)
 }
 
-fn check_lasting(mix: &Mix, dice: &mut Dice, from: impl FnOnce(&mut Dice) -> i64) -> Result<(), String> {
+pub(crate) fn check_lasting(
+    mix: &Mix,
+    dice: &mut Dice,
+    from: impl FnOnce(&mut Dice) -> i64,
+) -> Result<(), String> {
     let (worth, eighths) = dice.pick(&[(8, 16), (20, 16), (100, 11), (100, 16), (800, 16), (200, 64)]);
     let from = from(dice);
     let (mut run, what) = flood(mix, dice, worth, eighths, from, END);

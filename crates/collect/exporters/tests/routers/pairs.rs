@@ -147,7 +147,7 @@ fn a_backlog_that_stays_hidden_equals_a_lost_one_and_a_later_flood_which_is_bloc
         16_000..40_000 => USUAL,
         _ => 12,
     };
-    let traffic = |now: i64| if now < FROM || now >= 42_000 { USUAL } else { speed(now) };
+    let traffic = |now: i64| if (FROM..42_000).contains(&now) { speed(now) } else { USUAL };
     let flood = agent(1, 50_000, traffic, |_| 1_000);
     assert!(agent(1, 50_000, |_| USUAL, speed) == flood);
     assert!(block_of(flood).is_some_and(|at| (40_000..=43_000).contains(&at)));

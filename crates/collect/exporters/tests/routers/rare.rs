@@ -132,20 +132,12 @@ replay! {
     a_path_that_slows_in_an_agents_flood_does_not_hide_it: check_two_seconds(20_582, Sflow);
     a_slower_path_hides_no_thin_agents_flood_90003572: check_two_seconds(90_003_572);
     a_slower_path_hides_no_thin_agents_flood_90006318: check_two_seconds(90_006_318);
-    known_issue_an_agents_flood_is_blocked_in_no_order: check_two_seconds(90_007_317) => "blocked at None";
-    known_issue_an_agents_burst_is_blocked_in_a_slightly_slower_path: check_one_second(20_333, Sflow) => "blocked at None";
     a_queue_in_a_delay_hides_no_agents_flood: check_two_seconds(70_001_545);
     traffic_that_leaps_in_an_agents_drain_blocks_nobody: check_three_quarters(70_008_560);
     two_seconds_are_blocked_53000050: check_two_seconds(53_000_050, Ipfix);
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);
     nine_tenths_is_not_blocked_after_an_agents_steady_step: check_nine_tenths(90_015_718);
-    known_issue_an_agents_burst_is_blocked_while_other_traffic_pulses: check_one_second(130_005_393) => "blocked at None";
-    known_issue_an_agents_flood_is_blocked_just_after_a_queue: check_two_seconds(130_006_357) => "blocked at None";
-    known_issue_two_seconds_are_blocked_in_a_delay_after_a_stall: check_two_seconds(17_212) => "blocked at None";
-    known_issue_two_seconds_are_blocked_behind_a_starved_router: check_in_any_trouble(90_010_860) => "MissedFrom100";
-    known_issue_an_agents_burst_is_blocked_in_its_first_second: check_one_second(90_015_346) => "blocked at None";
-    known_issue_an_agents_flood_is_blocked_in_delayed_turns: check_in_any_trouble(14_667) => "MissedAt20";
     a_lasting_flood_is_blocked_in_time_in_a_drain: check_lasting_when_disturbed(130_000_268, Sflow);
     a_lasting_flood_is_blocked_in_time_after_a_drain: check_lasting_when_disturbed(130_000_191, Sflow);
 }

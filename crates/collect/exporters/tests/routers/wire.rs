@@ -52,13 +52,6 @@ pub(crate) struct Item {
     pub(crate) packets: u64,
 }
 
-impl Item {
-    /// One packet of a host, which passed at `time`.
-    pub(crate) fn single(number: i64, host: u64, time: i64) -> Self {
-        Self { number: number as u32, start: time, end: time, input: 1, egress: false, host, packets: 1 }
-    }
-}
-
 pub(crate) const VICTIM: u64 = 0xc612_0007;
 
 #[derive(Default)]
