@@ -16,8 +16,5 @@ Doubting every router's ports would need no such knowledge. It was not built, si
 
 ## What remains
 
-`nfprobe` reports IPv6 UDP inside an authentication header as plain UDP, which an edge does not. Adding `other` to each of its IPv6 rules would stop that, and was not tried. Its NetFlow v5 has no template, so small fragments still pass behind it.
-
-The fix assumed that sampling always gives packets with no flags some records of their own. An independent, model-run test refuted that with five large flows behind pmacct at 1 in 10. Their records all say SYN, and 4,000 of 5,000 packets a second pass, as they did before the fix (`matches/flagless_packets_pass_in_fat_sampled_flows`). A pure SYN flood in those flows has the same records, so doubting them would drop more of its target's TCP.
-
-The fix at first also doubted a sampled flow whose mean length is not whole, which [has been undone](sampled-syn-flood-took-all-tcp.md).
+That fix assumed that sampling always gives packets with no flags some records of their own. An independent, model-run test refuted that with five large flows behind pmacct at 1 in 10. It also left IPv6 inside an authentication header, and pmacct's NetFlow v5.
+[A later change](../what-a-record-hides.md) ended those, and says what is left.

@@ -1,6 +1,6 @@
 # Mean lengths hide a carpet behind its hosts' matches
 
-**Found by** an independent, model-run test of the fixes. It is open.
+**Found by** an independent, model-run test of the fixes. [A third attempt](../what-a-record-hides.md) mended it.
 
 **How it showed.** Records of two packets, of 720 and 1,450 bytes, went to hosts whose matches took 768 to 1,407. They came to 2.2 times the subnet's limit, and still passed after 8 s.
 
@@ -16,4 +16,4 @@
 The second mends only carpets whose means are badly chosen, so it is not in use. By reasoning, it could also block a subnet where one router counts link headers and another does not.
 A record gives only a count and a sum, so such a carpet can have the same records as a flood that is wholly stopped. Only the edges' counters differ. Adding up their shortfalls over a subnet has not been tried.
 
-**Tests.** `known_issue_a_carpet_whose_means_lie_inside_its_hosts_matches_is_stopped` and `matches/mixed_lengths_hide_a_carpet`.
+**Tests.** `a_carpet_whose_means_lie_inside_its_hosts_matches_is_stopped` and `matches/mixed_lengths_hide_a_carpet`.

@@ -10,4 +10,6 @@
 
 **Cost.** Packets with no flags that hide in a few large sampled flows [pass again](flow-caches-blur-a-flood.md#what-remains) if their lengths are mixed, as they already did with one length.
 
-**Tests.** `a_lone_flag_is_believed_of_a_sampled_flow_whatever_its_lengths`, `a_record_is_stopped_only_if_every_packet_that_it_may_stand_for_is_hit` and `matches/sampled_syn_flood_takes_all_tcp`.
+[A later change](../what-a-record-hides.md) removed that bit and its cost.
+
+**Tests.** `a_record_is_stopped_only_if_every_packet_that_it_may_stand_for_is_hit` and `matches/sampled_syn_flood_takes_all_tcp`.

@@ -219,7 +219,7 @@ mod tests {
         let full = chosen(1, &Vec::from_iter(lengths.iter().map(String::as_str)));
         assert_eq!(
             texts(&full.join(&chosen(1, &["tcp flags syn,!ack length 40"]))),
-            ["udp", "tcp flags syn,!ack"]
+            ["udp", "tcp flags !ack"]
         );
     }
 

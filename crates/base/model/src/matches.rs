@@ -45,6 +45,8 @@ pub struct TcpFlags {
 impl TcpFlags {
     /// SYN without ACK.
     pub const SYN: Self = Self { set: 0x02, clear: 0x10 };
+    /// What the signature `syn` hits. A flow of SYNs has the same record as one in which most packets have no flag at all.
+    pub const NO_ACK: Self = Self { set: 0, ..Self::SYN };
 }
 
 /// One part of a filter. Where matches overlap, the stricter action wins.
@@ -158,7 +160,9 @@ impl Selector {
     /// The signature that it lies within, or else every class of its protocol.
     pub fn classes(self) -> ClassSet {
         let all = self.protocol.classes();
-        if self == Self::whole(self.protocol) {
+        // Resets and the like are plain TCP, though the signature `syn` hits those without ACK too.
+        let is_plain = |it: TcpFlags| it != TcpFlags::NO_ACK && it.set & TcpFlags::SYN.set == 0;
+        if self == Self::whole(self.protocol) || self.tcp_flags.is_some_and(is_plain) {
             return all;
         }
         let holds = |class: &Class| Self::for_classes((*class).into()).any(|it| it.holds(self));
@@ -171,7 +175,7 @@ impl Selector {
             let whole = Self::whole(class.protocol());
             let by_port = class.matched_port().map(|port| Self { src_port: Some((port, port)), ..whole });
             let by_header = match class {
-                Class::Syn => Some(Self { tcp_flags: Some(TcpFlags::SYN), ..whole }),
+                Class::Syn => Some(Self { tcp_flags: Some(TcpFlags::NO_ACK), ..whole }),
                 Class::Fragment => Some(Self { fragment: true, ..whole }),
                 _ => None,
             };
@@ -210,6 +214,14 @@ mod tests {
                 "{text}"
             );
         }
+    }
+
+    #[test]
+    fn the_signature_syn_hits_all_that_has_no_ack_and_holds_no_match_on_resets() {
+        let classes = |text: &str| text.parse::<Selector>().unwrap().classes();
+        assert!(Selector::for_classes(Class::Syn.into()).eq(["tcp flags !ack".parse().unwrap()]));
+        assert_eq!(["tcp flags !ack", "tcp flags syn,!ack"].map(classes), [Class::Syn.into(); 2]);
+        assert_eq!(["tcp flags rst,!ack", "tcp flags syn"].map(classes), [Protocol::Tcp.classes(); 2]);
     }
 
     #[test]

@@ -40,8 +40,8 @@ pub struct Headers {
     /// Their router is known to report later fragments under these ports, so packets of any length may be such.
     pub tracks_fragments: bool,
     pub blend: Blend,
-    /// The flags are the union of several packets that were not sampled one by one.
-    pub has_unsampled_flags: bool,
+    /// Their router looks past IPv6's authentication header, so an edge may take them for another protocol.
+    pub may_be_other: bool,
     /// The SNMP index of the interface by which they came in.
     pub interface: Option<u32>,
 }
@@ -82,7 +82,7 @@ const BLEND_SHIFT: u32 = 8;
 const MAY_COUNT_LINK: u16 = 1 << 10;
 const MAY_COUNT_MORE: u16 = 1 << 11;
 const TRACKS_FRAGMENTS: u16 = 1 << 12;
-const UNSAMPLED_FLAGS: u16 = 1 << 13;
+const MAY_BE_OTHER: u16 = 1 << 13;
 
 /// Ethernet's header, with twelve bytes of tags, labels and checksum.
 pub const LINK_BYTES: u16 = 26;
@@ -118,7 +118,7 @@ impl From<Headers> for Shape {
                 | bit(headers.may_count_link, MAY_COUNT_LINK)
                 | bit(headers.may_count_more, MAY_COUNT_MORE)
                 | bit(headers.tracks_fragments, TRACKS_FRAGMENTS)
-                | bit(headers.has_unsampled_flags, UNSAMPLED_FLAGS)
+                | bit(headers.may_be_other, MAY_BE_OTHER)
                 | family
                 | (fragment as u16) << FRAGMENT_SHIFT
                 | (blend as u16) << BLEND_SHIFT,
@@ -161,7 +161,7 @@ impl Shape {
             may_count_link: has(MAY_COUNT_LINK),
             may_count_more: has(MAY_COUNT_MORE),
             tracks_fragments: has(TRACKS_FRAGMENTS),
-            has_unsampled_flags: has(UNSAMPLED_FLAGS),
+            may_be_other: has(MAY_BE_OTHER),
             tcp_flags: has(FLAGS).then_some(self.tcp_flags),
             fragment: [Fragment::Unknown, Fragment::No, Fragment::Likely, Fragment::Yes]
                 [two_bits(FRAGMENT_SHIFT)],
@@ -216,16 +216,10 @@ impl Headers {
         Self { blend: if self.blend == Blend::Single { Blend::Single } else { Blend::Uneven }, ..self }
     }
 
-    /// The flags that every packet has. One that a union has is in all only if it is the only one, and the flow was
-    /// sampled. Packets with no flags then show in records of their own, unless their flows are few and large.
+    /// The flags that every packet surely has. A packet may have none of those in a union.
     #[inline]
     pub fn common_flags(&self) -> u8 {
-        let flags = self.tcp_flags.unwrap_or(0) & MATCHED_FLAGS;
-        if self.blend == Blend::Single || (!self.has_unsampled_flags && flags.is_power_of_two()) {
-            flags
-        } else {
-            0
-        }
+        if self.blend == Blend::Single { self.tcp_flags.unwrap_or(0) & MATCHED_FLAGS } else { 0 }
     }
 
     /// Whether the record may have later fragments under its ports. Any flow cache's may, if it is large enough to stand for
@@ -354,7 +348,7 @@ mod tests {
             may_count_link: false,
             may_count_more: false,
             tracks_fragments: false,
-            has_unsampled_flags: false,
+            may_be_other: false,
             tcp_flags: Some(0x02),
             fragment: Fragment::No,
             blend: Blend::Single,
@@ -388,12 +382,8 @@ mod tests {
         let large = |length| Headers { length: Some(length), fragment: Fragment::Unknown, ..udp };
         let portless = Headers { src_port: None, dst_port: None, fragment: Fragment::Likely, ..udp };
         for (headers, too_narrow, enough) in [
-            (Headers { blend: Blend::Uneven, ..syn() }, "tcp length 0-1500", "tcp flags syn,!ack"),
-            (
-                Headers { blend: Blend::Uneven, has_unsampled_flags: true, ..syn() },
-                "tcp flags syn,!ack",
-                "tcp flags !ack",
-            ),
+            (Headers { blend: Blend::Uneven, ..syn() }, "tcp length 0-1500", "tcp flags !ack"),
+            (Headers { blend: Blend::Even, ..syn() }, "tcp flags syn,!ack", "tcp flags !ack"),
             (
                 Headers { tracks_fragments: true, ..udp },
                 "udp src-port 19",

@@ -94,7 +94,8 @@ impl Given {
     pub const FRAGMENT: Self = Self(1 << 3);
     /// `bytes` counts no link headers.
     pub const IP_BYTES: Self = Self(1 << 4);
-    /// Later fragments are given the ports of their datagram.
+    /// Later fragments may be given the ports of their datagram. In IPv6 only pmacct does that, which also gives the protocol
+    /// behind an authentication header.
     pub const DATAGRAMS_PORTS: Self = Self(1 << 5);
 
     #[inline]

@@ -57,7 +57,8 @@ fn record(bytes: &[u8; RECORD_LEN], sampling_rate: Option<NonZeroU32>) -> Record
         packets: u32_at(16).into(),
         bytes: u32_at(20).into(),
         ip_length: 0,
-        given: Given::PORTS.and(Given::IP_BYTES),
+        // With no template, nothing tells pmacct from a router that gives UDP's later fragments no ports.
+        given: Given::PORTS.and(Given::IP_BYTES).and(Given::DATAGRAMS_PORTS.when(protocol == 17)),
         times: FlowTimes::Uptime { start_ms: u32_at(24), end_ms: u32_at(28) },
         lacks: None,
         src_port,

@@ -11,6 +11,12 @@ use ipnet::IpNet;
 /// For this long after a rule has changed, its matches may yet be chosen afresh on the traffic that they hit.
 pub(crate) const UNSETTLED: Duration = Duration::from_secs(2);
 
+/// Whether some selectors stop packets of unlike lengths if each is near their mean.
+#[inline]
+pub(crate) fn stop_mean(selectors: &[Selector], headers: Headers) -> bool {
+    headers.blend == Blend::Uneven && Headers { blend: Blend::Even, ..headers }.are_stopped_by(selectors)
+}
+
 #[derive(Clone)]
 pub(crate) struct Ruling {
     /// Its floods' coarse classes, and the finer matches for those.
@@ -70,9 +76,7 @@ impl Ruling {
     /// Whether the matches of a search stop some packets if each is near their mean length.
     #[inline]
     pub(crate) fn stops_mean(&self, headers: Headers) -> bool {
-        let even = Headers { blend: Blend::Even, ..headers };
-        headers.blend == Blend::Uneven
-            && self.fingerprint.as_ref().is_some_and(|it| even.are_stopped_by(&it.selectors))
+        self.fingerprint.as_ref().is_some_and(|it| stop_mean(&it.selectors, headers))
     }
 
     /// The selectors that operators have asked for.

@@ -3,6 +3,7 @@
 mod admission;
 mod agenda;
 mod aside;
+mod blur;
 mod bucket;
 mod carriers;
 mod choice;

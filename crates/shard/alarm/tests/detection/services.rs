@@ -63,7 +63,7 @@ impl Kind {
             may_count_link: false,
             may_count_more: false,
             tracks_fragments: false,
-            has_unsampled_flags: false,
+            may_be_other: false,
             tcp_flags: (self.protocol == 6).then_some(self.flags),
             fragment: Fragment::No,
             blend: Blend::Single,

@@ -73,8 +73,7 @@ fn uneven_means_inside_their_hosts_matches_add_up_to_no_flood_on_the_subnet() {
 
 /// A fifth of each flood is in records that mix long packets with short ones, and no match by length hits either.
 #[test]
-#[should_panic(expected = "the carpet passes")]
-fn known_issue_a_carpet_whose_means_lie_inside_its_hosts_matches_is_stopped() {
+fn a_carpet_whose_means_lie_inside_its_hosts_matches_is_stopped() {
     let (mut shard, victims) =
         (Shard::new(vec![row("10.1.0.0/16", [100, 300, 20_000])]), hosts("10.1.2.0/28"));
     shard.carry(&victims, &voice(), 14.0 * 15.0, 0..27_000);
@@ -87,6 +86,55 @@ fn known_issue_a_carpet_whose_means_lie_inside_its_hosts_matches_is_stopped() {
     let passing = |target: IpNet| 1.0 - shard.dropped(target, &unlike, 26_000);
     let kpps = victims.iter().map(|it| 50.0 * passing((*it).into())).sum::<f64>();
     assert!(kpps * passing("10.1.2.0/24".parse().unwrap()) < 300.0, "the carpet passes{}", shard.story());
+}
+
+#[test]
+fn hosts_keep_their_lengths_while_their_means_are_under_their_subnets_limit() {
+    let (mut shard, victims) =
+        (Shard::new(vec![row("10.1.0.0/16", [100, 1000, 20_000])]), hosts("10.1.2.0/28"));
+    shard.carry(&victims, &voice(), 14.0 * 15.0, 0..30_000);
+    shard.carry(&victims, &[udp(1.0, HIGH, 9987, 1100..=1250)], 14.0 * 250.0, ONSET..30_000);
+    blur_lengths(&mut shard, 14_000, 5);
+    shard.play();
+    assert!(
+        victims.iter().all(|it| shard.dropped((*it).into(), &voice(), 30_000) < 0.06),
+        "{}",
+        shard.story()
+    );
+}
+
+#[test]
+fn a_rule_takes_other_protocols_too_if_its_records_may_stand_for_them() {
+    for (may_be_other, port) in [(false, 123), (true, 123), (true, 3283)] {
+        let mut shard = shard();
+        shard.carry(&victim(), &voice(), 30.0, 0..14_000);
+        shard.carry(&victim(), &reflection(port, 400), 300.0, ONSET..14_000);
+        reshape(&mut shard, |it| Headers { may_be_other, ..it });
+        shard.play();
+        for ms in [ONSET + 600, 14_000] {
+            let [harm, dropped] = [&voice()[..], &[Kind { protocol: 51, ..voice()[0].clone() }]]
+                .map(|mix| shard.dropped(host(), mix, ms));
+            assert_eq!((harm < 0.06, dropped), (true, may_be_other.into()), "{}", shard.story());
+        }
+    }
+}
+
+#[test]
+fn a_syn_flood_is_stopped_whatever_flags_its_flows_hide_and_single_syns_cost_no_resets() {
+    let (resets, flagless) = ([tcp(0.1, 25, 0x04, 44..=44)], [tcp(1.0, 25, 0, 44..=44)]);
+    for blend in [Blend::Single, Blend::Even] {
+        let mut shard = shard();
+        shard.carry(&victim(), &[tcp(1.0, 25, 0x02, 44..=44)], 500.0, ONSET..14_000);
+        reshape(&mut shard, |it| Headers { blend, ..it });
+        shard.carry(&victim(), &[&mail()[..], &resets].concat(), 40.0, 0..14_000);
+        shard.play();
+        let dropped = |mix: &[Kind]| shard.dropped(host(), mix, 14_000);
+        assert_eq!(dropped(&mail()[..2]), 0.0, "{}", shard.story());
+        match blend {
+            Blend::Single => assert_eq!(dropped(&resets), 0.0, "{}", shard.story()),
+            _ => assert_eq!(dropped(&flagless), 1.0, "{}", shard.story()),
+        }
+    }
 }
 
 #[test]
