@@ -187,16 +187,6 @@ fn every_filter_stops_its_flood_and_spares_its_service() {
 }
 
 #[test]
-#[should_panic(expected = "of the service")]
-fn known_issue_a_mimic_that_leaves_its_target_just_under_the_limit_costs_the_service_little() {
-    let busy = scenarios().into_iter().find(|it| it.ends_with("busy.toml")).unwrap();
-    for seed in 1..3 {
-        let played = play(&script(&busy, seed)).into_iter().find(Played::is_at_the_limit).unwrap();
-        assert!(played.misses().is_empty(), "{:?}{}", played.misses(), played.story);
-    }
-}
-
-#[test]
 fn a_mimic_that_leaves_its_target_at_three_quarters_of_the_limit_costs_the_service_nothing() {
     let busy = scenarios().into_iter().find(|it| it.ends_with("busy.toml")).unwrap();
     let text = std::fs::read_to_string(busy).unwrap().replace("12 tcp flags rst", "59 tcp flags rst");

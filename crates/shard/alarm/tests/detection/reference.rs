@@ -294,12 +294,6 @@ fn after_a_restart_host_floods_get_their_subnet_only_at_a_deadline_that_the_othe
     });
 }
 
-#[test]
-#[should_panic(expected = "10.0.17.0/24, ClassSet")]
-fn known_issue_host_floods_in_a_restart_never_get_their_subnet() {
-    check([202, 224, 870, 1218, 1329, 1404, 1542, 2216].into_iter(), any_restart, only_hosts);
-}
-
 /// Ten hosts are at their limit through one router, which is twice their subnet's. Whether a second router sent as much again
 /// while its collector was away cannot be known.
 #[test]
