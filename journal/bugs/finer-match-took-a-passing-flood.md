@@ -8,6 +8,6 @@
 
 **Fix.** Such a class is divided too. The rule gets what the replicas or the counters show that it hit, and the alert gets what the counters show that it did not. The rest is in both upper ends, so that no dropped packet is given to the alert. It costs nothing.
 
-**What remains.** If the order is on a wider target, its counter does not say whose packets it dropped, and the alert's proof does not say whether the order hits them. A flood that it drops is then in both records, and is called not blocked. No fix was tried, since it needs the replicas to hold each flood against the wider orders.
+**A wider order** had the same fault, until the replicas [held each flood against the rules around it](../terms.md#an-alert-under-a-wider-order).
 
-**Tests.** `an_alert_gets_what_a_finer_match_on_its_target_lets_through` and `regressions/edges/passed_flood_is_reported_as_blocked.py`. `flood_under_a_finer_order_counts_twice.py` is expected to fail.
+**Tests.** `an_alert_gets_what_a_finer_match_on_its_target_lets_through` and `regressions/edges/passed_flood_is_reported_as_blocked.py`. `flood_under_a_finer_order_counts_twice.py` has the wider order.

@@ -12,12 +12,10 @@ A posted counter covers a whole target. It doubles alike when the first flood gr
 
 **Cost.** The filter's chain is written once more, and each reported counter has one more byte.
 
-**Tests.** `an_order_that_is_counted_apart_`, `an_ending_order_counts_apart_only` and `edges/order_ends_over_a_hidden_second_flood`. `an_order_that_shares_a_counter_ends_on_time` holds what is done in the posted case, and `known_issue_an_order_leaves_no_gap` asserts what its second flood is owed.
+**Tests.** `an_order_that_is_counted_apart_`, `an_ending_order_counts_apart_only` and `edges/order_ends_over_a_hidden_second_flood`. `an_order_that_shares_a_counter_ends_on_time` holds what is done in the posted case.
 
 ## What remains
 
 An unrelated rate limit [brought the gap back](rate-limit-kept-an-order-in-a-shared-counter.md), which has been mended.
 
-Orders that end seconds apart are still not told apart. Counting only the first to get notice was considered and not built: two orders that end 200 ms apart get notice separately, so the second would lose the counter that it has now. It takes a counter for each notice, and even then the second order's seconds would be void as soon as the first one's end changed the rule. `known_issue_an_order_that_ends_seconds_before` is expected to fail.
-
-An order that takes packets ahead of the row's own rate limit is not counted apart either, since that limit may already answer what the order drops.
+Orders that ended seconds apart, and one that took packets ahead of the row's own rate limit, still left a gap until [each order had its own counter](../terms.md#orders-that-end). The posted case cannot be decided, and stays as above.

@@ -4,7 +4,7 @@ Input: a BGP edge and an nftables edge. A /24 has a UDP rate limit of 1 Mbit/s, 
 With --control the /24's rule is a drop.
 
 Right: where a rate limit would hide a wider rule, that rule's routes are repeated (docs/edges.md), so the /24's rule, which
-is `installed` and spares nothing, still holds for the host, as it does in nftables.
+is `installed` and spares nothing, still holds for the host, as it does in nftables. Its two routes then share its rate.
 """
 
 from edges_rig import *
@@ -19,4 +19,5 @@ with cluster:
     need(lambda: [rule["state"] for rule in cluster.rules().values()] == ["installed"] * 2, 20, "both rules")
     time.sleep(2)
     after, passed = router.verdict(HOST), sum(wire.passes(HOST, size=1400) for _ in range(2000))
-finish(after == before, f"the router's action for the host went from '{before}' to '{after}'; nftables passed {passed} of 2000 packets")
+    beside = router.verdict("198.18.0.8")
+finish((after, beside) == ("drop" if CONTROL else "limit 500000",) * 2, f"the router's action for the host went from '{before}' to '{after}'; nftables passed {passed} of 2000 packets")

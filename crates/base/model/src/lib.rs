@@ -61,7 +61,7 @@ pub use ranges::Ranges;
 pub use recounts::Recount;
 pub use removal::LargeRemoval;
 pub use rows_print::RowsPrint;
-pub use rule::{Action, Crossing, Filter, Manual, ManualMatch, RuleId};
+pub use rule::{Action, Crossing, Filter, Manual, ManualMatch, Reach, RuleId};
 pub use seniority::{Grant, Seniority};
 pub use shape::{
     Blend, Fragment, Headers, LEAST_MTU, LINK_BYTES, LONGEST_PACKET, MOST_LINK_BYTES, PADDED, Portion, Shape,

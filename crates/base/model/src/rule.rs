@@ -54,6 +54,10 @@ pub struct Crossing {
     pub classes: ClassSet,
     /// Finer matches that do as well as `classes`. A crossing that only holds a rule has none.
     pub fingerprint: Option<Arc<Fingerprint>>,
+    /// A rule around an unruled target, and its matches, if its specimens show that they stop the flood. The controllers cannot
+    /// tell that from its classes, and must not call an alert's flood unblocked.
+    #[serde(default)]
+    pub stopped_by: Option<Box<(IpNet, Vec<Selector>)>>,
     /// When the newest of the records behind it reached a collector.
     pub arrived_at: Time,
     pub detected_at: Time,
@@ -87,6 +91,17 @@ pub struct Manual {
     pub matches: Vec<ManualMatch>,
     /// An admin has ordered this step, so edges take it whether or not the row accepts it.
     pub step: Mitigation,
+    #[serde(default)]
+    pub reach: Option<Reach>,
+}
+
+/// A filter spares its customer's inner rows that accept less than its own row does. An order with an action of its own
+/// owes nothing to any row, so it reaches into those.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reach {
+    /// Sorted and apart, and inside the filter's `except`.
+    pub prefixes: Vec<IpNet>,
+    pub matches: Vec<Match>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -116,7 +131,8 @@ pub struct Filter {
     pub classes: ClassSet,
     pub fingerprint: Option<Arc<Fingerprint>>,
     pub manual: Option<Arc<Manual>>,
-    /// The ranges inside the target that it spares: other customers' and never-block ones.
+    /// The ranges inside the target that it spares: other customers', never-block ones, and but for its [`Reach`], the rows
+    /// that accept less.
     pub except: Vec<IpNet>,
     /// What is done to the traffic that is matched for its floods.
     pub action: Action,
@@ -162,6 +178,10 @@ impl Filter {
 
     pub fn ordered(&self) -> &[ManualMatch] {
         self.manual.as_ref().map_or(&[], |manual| &manual.matches)
+    }
+
+    pub fn reach(&self) -> Option<&Reach> {
+        self.manual.as_ref()?.reach.as_ref()
     }
 
     pub fn manual_matches(&self) -> impl Iterator<Item = Match> {

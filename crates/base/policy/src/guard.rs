@@ -4,11 +4,12 @@
 //! which is a tenth of the plan.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
-use floodwall_model::{Filter, Mitigation, Plan, Policy, Threshold};
+use floodwall_model::{Filter, Manual, Mitigation, Plan, Policy, Reach, Threshold};
 use ipnet::IpNet;
 
-use crate::{Forbidden, Terms, check_width, grounds, outermost, remainder, spared_ranges};
+use crate::{Forbidden, Terms, check_width, grounds, less, outermost, remainder, spared_ranges};
 
 #[derive(Debug)]
 pub struct Guard {
@@ -70,13 +71,27 @@ impl Guard {
                 && !is_forced
                 && self.consenting(target, &except).is_empty());
         let mitigation = if is_accepted { filter.mitigation } else { Mitigation::Filter };
-        let is_changed = except != filter.except || mitigation != filter.mitigation;
-        Ok(is_changed.then(|| Filter { except, mitigation, ..filter.clone() }))
+        let manual = self.correct_reach(filter, row).or_else(|| filter.manual.clone());
+        let is_changed =
+            except != filter.except || mitigation != filter.mitigation || manual != filter.manual;
+        Ok(is_changed.then(|| Filter { except, mitigation, manual, ..filter.clone() }))
+    }
+
+    /// A filter's orders, if they reach into spared ranges, kept out of other customers' and never-block ones.
+    fn correct_reach(&self, filter: &Filter, row: &Row) -> Option<Arc<Manual>> {
+        let Reach { prefixes, matches } = filter.reach()?;
+        let others =
+            self.rows_at(filter.target).1.filter(|it| it.customer != row.customer).map(|it| it.prefix);
+        let spared =
+            spared_ranges(&self.policy, filter.target, others).unwrap_or_else(|| vec![filter.target]);
+        let reach = Some(Reach { prefixes: less(prefixes, &spared), matches: matches.clone() });
+        let reach = reach.filter(|it| !it.prefixes.is_empty());
+        Some(Manual { reach, ..Manual::clone(filter.manual.as_ref()?) }.into())
     }
 
     /// The pieces of a target that its diversion takes. Unless an admin has forced that, the rows inside that have not opted in
     /// are only filtered.
-    pub fn diverted(&self, filter: &Filter) -> Vec<IpNet> {
+    pub(crate) fn diverted(&self, filter: &Filter) -> Vec<IpNet> {
         match &filter.manual {
             Some(forced) if forced.step == Mitigation::Divert => remainder(filter.target, &filter.except),
             _ => self.consenting(filter.target, &filter.except),
@@ -208,6 +223,20 @@ mod tests {
             let (classes, action, mitigation) = (ClassSet::ALL, Action::Drop, Mitigation::Blackhole);
             let asked = Filter { rule_id: "r".into(), target, classes, except: Vec::new(), action, mitigation, seniority: Default::default(), fingerprint: None, manual: None };
             let allowed = crate::permit(&plan, target).map(|it| it.filter("r".into(), classes.into(), Abilities::ALL));
+            if let (Ok(permit), Ok(filter)) = (crate::permit(&plan, target), &allowed) {
+                let matches = Vec::from_iter(filter.matches());
+                let with = |reach| Filter { manual: Some(Manual { reach, ..Manual::default() }.into()), ..filter.clone() };
+                let everywhere = with(Some(Reach { prefixes: filter.except.clone(), matches: matches.clone() }));
+                let ordered = with(permit.reach(matches));
+                prop_assert_eq!(Guard::new(&plan).correct(&everywhere).unwrap().unwrap_or(everywhere), ordered.clone());
+                for host in target.subnets(32).unwrap() {
+                    let rows = plan.customers.rows().iter().filter(|it| it.prefix.contains(&host) && target.contains(&it.prefix));
+                    let is_own = rows.into_iter().all(|it| it.customer == permit.row.customer);
+                    let is_due = is_own && plan.policy.never_block.touching(host).is_empty();
+                    prop_assert_eq!(!crate::matches_at(&ordered, host).is_empty(), is_due);
+                    prop_assert_eq!(crate::is_spared(&crate::untouched(&ordered), host), !is_due);
+                }
+            }
             prop_assert_eq!(Guard::new(&plan).correct(&asked).map(|it| it.unwrap_or(asked)), allowed);
         }
     }

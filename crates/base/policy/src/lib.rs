@@ -3,12 +3,13 @@
 mod grounds;
 mod guard;
 pub mod seniority;
+mod terms;
 
 use std::sync::Arc;
 
 use floodwall_model::{
-    Abilities, Action, Escalation, Filter, Interior, Matching, Plan, Policy, Row, RuleId, Threshold, Time,
-    Volume,
+    Abilities, Action, Escalation, Filter, Interior, Match, Matching, Plan, Policy, Reach, Row, RuleId,
+    Threshold, Time, Volume,
 };
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,7 @@ use thiserror::Error;
 pub use floodwall_model::{outermost, touching};
 pub use grounds::grounds;
 pub use guard::Guard;
+pub use terms::{Fate, Term, Verb, filtering, less, matches_at, step, terms, untouched};
 
 /// Evidence that arrived longer ago than this starts no rule.
 pub const FRESH_MS: i64 = 10_000;
@@ -29,7 +31,9 @@ pub enum Forbidden {
     OutsideCustomers,
     #[error("it is wider than the widest rule allowed")]
     TooWide,
-    #[error("all of it is on the never-block list or belongs to other customers")]
+    #[error(
+        "all of it is on the never-block list, belongs to other customers or is in rows that accept less"
+    )]
     Spared,
 }
 
@@ -41,9 +45,21 @@ pub struct Permit<'a> {
     pub row: &'a Row,
     /// The ranges inside the target that a rule must spare: sorted, and none inside another.
     pub except: Arc<[IpNet]>,
+    plan: &'a Plan,
 }
 
 impl Permit<'_> {
+    /// How far into the spared ranges these matches go, whose actions operators have chosen.
+    pub fn reach(&self, matches: Vec<Match>) -> Option<Reach> {
+        if matches.is_empty() || self.except.is_empty() {
+            return None;
+        }
+        let others = self.plan.customers.inside(self.target).filter(|it| it.customer != self.row.customer);
+        let others = others.map(|it| it.prefix).filter(|prefix| *prefix != self.target);
+        let prefixes = less(&self.except, &spared_ranges(&self.plan.policy, self.target, others)?);
+        (!prefixes.is_empty()).then_some(Reach { prefixes, matches })
+    }
+
     /// The filter that a new rule starts with.
     pub fn filter(&self, rule_id: RuleId, matching: Matching, abilities: Abilities) -> Filter {
         let Row { action, escalation, by_protocol, .. } = *self.row;
@@ -65,7 +81,7 @@ pub fn permit(plan: &Plan, target: IpNet) -> Result<Permit<'_>, Forbidden> {
     let target = target.trunc();
     let row = plan.customers.row(plan.customers.covering(target).ok_or(Forbidden::OutsideCustomers)?);
     check_width(&plan.policy, target)?;
-    Ok(Permit { target, row, except: interior(plan, row, target).spared.ok_or(Forbidden::Spared)? })
+    Ok(Permit { target, row, except: interior(plan, row, target).spared.ok_or(Forbidden::Spared)?, plan })
 }
 
 /// What lies inside a target, whose narrowest row is `row`.

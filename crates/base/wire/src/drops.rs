@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use floodwall_model::{ClassSet, Epoch, Volume};
+use floodwall_model::{ClassSet, Epoch, Filter, Selector, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -113,6 +113,13 @@ pub fn rule_mark(id: &str) -> u16 {
     xxhash_rust::xxh3::xxh3_64(id.as_bytes()) as u16
 }
 
+/// Tells apart the counters of a filter's ending orders. It changes with the filter's automatic matches, since a new one may
+/// have taken an order's packets over.
+pub fn order_mark(filter: &Filter, order: Selector) -> u32 {
+    let selectors = Vec::from_iter(filter.matching().selectors().chain([order]));
+    xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&selectors).expect("selectors are plain data")) as u32
+}
+
 /// The packets that a counter can hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Scope {
@@ -120,13 +127,13 @@ pub struct Scope {
     /// A prefix in the filter's target, less the narrower filters and rows inside it. `None` if the counter covers the whole
     /// target, and a wider prefix if it holds other addresses' packets too.
     pub cell: Option<IpNet>,
-    /// Only orders that are about to run out hit them.
-    pub is_ending: bool,
+    /// The [`order_mark`] of an order that hits them and is about to run out, if no match that stays answers them.
+    pub ending: Option<u32>,
 }
 
 impl Scope {
     /// That of a counter which is posted for a target.
-    pub const WHOLE: Self = Self { classes: ClassSet::ALL, cell: None, is_ending: false };
+    pub const WHOLE: Self = Self { classes: ClassSet::ALL, cell: None, ending: None };
 
     /// That of a counter of which any part, or none, was going to a target.
     pub fn shared(target: IpNet) -> Self {

@@ -44,6 +44,15 @@ impl Cells {
         cells
     }
 
+    /// A wider rule's finer matches stop an alert's flood in these classes, so they count for that rule there.
+    pub fn hand_over(&mut self, alert: IpNet, (rule, classes): (IpNet, ClassSet)) {
+        if self.target == alert {
+            self.own = self.own.without(classes);
+        } else if let Some(cell) = self.inner.get_mut(&alert).filter(|_| self.target == rule) {
+            *cell = *cell | classes;
+        }
+    }
+
     fn inner_cell(&self, prefix: IpNet) -> Option<(IpNet, ClassSet)> {
         let lengths = self.lengths.iter().filter(|length| **length <= prefix.prefix_len());
         let mut around = lengths.map(|length| IpNet::new_assert(prefix.addr(), *length).trunc());
@@ -92,6 +101,17 @@ mod tests {
 
     fn prefix(last: u8, length: u8) -> IpNet {
         IpNet::new_assert([10, 0, 0, last].into(), length).trunc()
+    }
+
+    #[test]
+    fn a_flood_that_a_wider_rules_finer_match_stops_counts_for_that_rule_alone() {
+        let attacks = [prefix(0, 24), prefix(7, 32)].map(|target| (target, ClassSet::NONE));
+        let [rule, alert] = attacks.map(|attack| {
+            let mut cells = Cells::of(attack, attacks);
+            cells.hand_over(prefix(7, 32), (prefix(0, 24), Class::Udp.into()));
+            cells.classes_at(prefix(7, 32))
+        });
+        assert_eq!((rule, alert), (Class::Udp.into(), ClassSet::ALL.without(rule)));
     }
 
     proptest! {

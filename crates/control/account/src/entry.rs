@@ -88,8 +88,9 @@ pub(crate) struct Entry {
     /// For how many seconds after its own its export went on rising.
     pub(crate) rose_for: Epoch,
     pub(crate) counted: SmallVec<[Counted; 1]>,
-    /// Those of its own filter's counters that hold only what ending orders stop, once more by themselves.
-    pub(crate) ending: Vec<Counted>,
+    /// Those of its own filter's counters that hold only what ending orders stop, once more by themselves, with
+    /// those orders' marks.
+    pub(crate) ending: Vec<(u32, Counted)>,
     /// What each shard has seen going to its rows inside the target.
     pub(crate) inner_rows: Vec<(ShardId, ByClass)>,
     /// The highest load that it puts on any target in those rows.
@@ -123,10 +124,11 @@ impl Entry {
             self.counted.len() - 1
         });
         self.counted[at].add(counter, is_exported);
-        if counter.scope.is_ending && place == Place::OwnRow {
-            let mut sum = self.ending.iter().position(is_alike).map_or(new, |at| self.ending.remove(at));
+        if let Some(mark) = counter.scope.ending.filter(|_| place == Place::OwnRow) {
+            let at = self.ending.iter().position(|(known, it)| *known == mark && is_alike(it));
+            let mut sum = at.map_or(new, |at| self.ending.remove(at).1);
             sum.add(counter, is_exported);
-            self.ending.push(sum);
+            self.ending.push((mark, sum));
         }
     }
 

@@ -153,6 +153,7 @@ mod tests {
             limit: ClassLimit { classes: ClassSet::ALL, limit: Limit { pps: 1, bps: 1 } },
             plan: 1,
             built_in: false,
+            stopped_by: None,
             span_end: Time(at),
             traffic: Vec::new(),
             matched: ClassSet::NONE,

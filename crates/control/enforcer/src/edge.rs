@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_config::edge::Settings;
-use floodwall_model::{ClassSet, Filter, Instant, Match, Mitigation, Volume};
-use floodwall_policy::{Guard, seniority};
+use floodwall_model::{ClassSet, Filter, Instant, Manual, Match, Mitigation, Volume};
+use floodwall_policy::{self as policy, Guard, seniority};
 use floodwall_wire::drops::Scope;
 use floodwall_wire::edge::Part;
 use ipnet::IpNet;
@@ -203,7 +203,11 @@ pub(crate) fn effect(settings: &Settings, filter: &Arc<Filter>) -> Arc<Filter> {
     }
     let taken = Filter { mitigation: step_at(settings, filter), ..Filter::clone(filter) };
     Arc::new(match taken.mitigation {
-        Mitigation::Blackhole => Filter { classes: ClassSet::ALL, fingerprint: None, manual: None, ..taken },
+        Mitigation::Blackhole => {
+            let manual =
+                taken.reach().map(|it| Manual { reach: Some(it.clone()), ..Manual::default() }.into());
+            Filter { classes: ClassSet::ALL, fingerprint: None, manual, ..taken }
+        }
         _ => taken,
     })
 }
@@ -377,7 +381,8 @@ impl Keeper {
         let void =
             self.beyond.values().filter(|it| it.touched().is_empty() && it.step() == Mitigation::Filter);
         lacks.extend(void.map(|filter| (filter.target, Lack { why: why.into(), carried: None })));
-        let part = |it: &Filter| Part { target: it.target, classes: it.touched(), except: it.except.clone() };
+        let part =
+            |it: &Filter| Part { target: it.target, classes: it.touched(), except: policy::untouched(it) };
         let short = edge.routes().filter(|(needed, allowed)| needed > allowed);
         installed.handle_shortfall(lacks.first_key_value().map(|(first, Lack { why, .. })| Shortfall {
             targets: lacks.keys().copied().collect(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use floodwall_config::edge::Settings;
 use floodwall_model::{Epoch, Filter, Instant, Mitigation, Time, Volume};
+use floodwall_policy as policy;
 use floodwall_wire::drops::{Drops, Scope};
 use floodwall_wire::edge::{Counting, EdgeReport, INSTALLATIONS, Lacks};
 use ipnet::IpNet;
@@ -165,10 +166,11 @@ impl Installed {
     pub(crate) fn counters_for(&self, of: Of, posted: IpNet) -> Vec<(IpNet, Scope)> {
         let is_cut_there = |filter: &Filter| {
             let mut holes = filter.except.iter();
-            self.binding.settings.device().is_some()
-                && holes.clone().all(|hole| !hole.contains(&posted))
+            let is_piece = holes.clone().all(|hole| !hole.contains(&posted))
                 && (filter.step() == Mitigation::Divert
-                    || posted.supernet().is_some_and(|pair| holes.any(|hole| pair.contains(hole))))
+                    || posted.supernet().is_some_and(|pair| holes.any(|hole| pair.contains(hole))));
+            self.binding.settings.device().is_some()
+                && (is_piece || filter.reach().is_some_and(|it| it.prefixes.contains(&posted)))
         };
         let around =
             std::iter::successors(Some(posted), IpNet::supernet).filter_map(|it| self.entries.get(&it));
@@ -186,7 +188,7 @@ impl Installed {
         let is_repeated = |it: &Filter| {
             self.binding.settings.device().is_some()
                 && it.actions()[0].allowed_bps() < leniency
-                && it.except.iter().all(|hole| !hole.contains(&posted))
+                && !policy::is_spared(&policy::untouched(it), posted)
         };
         let wider = around
             .filter(|it| is_cut_there(it) || is_repeated(it))

@@ -66,6 +66,7 @@ fn floods(count: usize, addresses: u32) -> Vec<Crossing> {
         limit: ClassLimit { classes: ClassSet::ALL, limit: LIMIT },
         plan: 1,
         built_in: false,
+        stopped_by: None,
         span_end: START,
         traffic: vec![(Class::Udp, Volume { packets: 2 * LIMIT.pps, bytes: 0 })],
         matched: ClassSet::NONE,

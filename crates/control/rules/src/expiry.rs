@@ -6,18 +6,22 @@
 //! becomes the rule's automatic matches, and those end on quiet.
 //!
 //! Traffic is known by class, and not by match. What a match that stays can have hit is therefore no reason to keep an order,
-//! unless the edges have counted the ending orders apart, as nftables does.
+//! unless the edges count each ending order apart, as nftables does. Every change of the rule can begin those counts again,
+//! so all the orders that have notice are judged when the first of them ends.
 
 use std::cmp::Reverse;
+use std::ops::BitOr;
 use std::time::Duration;
 
 use floodwall_account::{Account, KEPT_SECONDS};
 use floodwall_model::{
     ClassLimit, ClassSet, Epoch, Fingerprint, Instant, Limit, Matching, Selector, Time, Volume,
 };
+use floodwall_wire::drops::order_mark;
 use ipnet::IpNet;
 use itertools::Itertools;
 
+use crate::ledger::MOST_ORDERS;
 use crate::policy::{FRESH_MS, is_fresh};
 use crate::verdict::obstacle;
 use crate::{Command, Context, Decider, Order, Rule};
@@ -92,17 +96,16 @@ impl Decider {
                 watch.last_crossing.as_ref().filter(|it| is_fresh(it.arrived_at, now)).and_then(|it| {
                     let traffic =
                         it.traffic.iter().filter(|(class, _)| (it.limit.classes & exposed).contains(*class));
-                    heaviest(traffic.map(|&(class, volume)| (class.into(), volume)).collect(), it.limit.limit)
+                    heaviest(
+                        traffic.map(|&(class, volume)| (ClassSet::from(class), volume)).collect(),
+                        it.limit.limit,
+                    )
                 });
-            let dropped =
-                watch.standing.dropped_flood.filter(|(epoch, _)| is_fresh(Time::start_of(*epoch), now));
+            let dropped = watch.standing.dropped_flood.filter(|it| is_fresh(Time::start_of(it.epoch), now));
+            let shared = proved.or(dropped.map(|it| it.shared & exposed)).unwrap_or_default();
             // A match that has come since may have taken the flood over.
-            let open = if watch.standing.version == rule.version && all_noticed_end(rule, by) {
-                ClassSet::ALL
-            } else {
-                exposed
-            };
-            let mut matching = inherited(rule, proved.or(dropped.map(|(_, classes)| classes & open))?, by)?;
+            let apart = dropped.filter(|_| watch.standing.version == rule.version).map(|it| it.apart);
+            let mut matching = inherited(rule, stopping(rule, by, shared, apart.unwrap_or_default()))?;
             matching
                 .fingerprint
                 .take_if(|_| plan.customers.row_around(target).is_some_and(|row| row.by_protocol));
@@ -112,37 +115,86 @@ impl Decider {
     }
 }
 
-/// The selectors of the orders that answer a flood, of those that end `by` some time and of those that stay.
-fn ending_and_staying(rule: &Rule, by: Time) -> [Vec<Selector>; 2] {
-    let (ending, staying): (Vec<_>, _) =
-        rule.orders.iter().cloned().partition(|it| it.until.is_some_and(|until| until <= by));
-    [ending, staying].map(|orders| {
-        let matches = Order::at_edges(&orders).into_iter().flat_map(|it| it.matches);
-        let answers = matches
-            .filter(|it| it.action.is_none_or(|its| its.allowed_bps() <= rule.filter.action.allowed_bps()));
-        answers.map(|it| it.selector).collect()
+/// A recent second whose drops alone were over a limit that someone chose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct DroppedFlood {
+    epoch: Epoch,
+    /// Its flooded classes that only the next orders to end can have stopped.
+    shared: ClassSet,
+    apart: Apart,
+}
+
+/// The flooded classes in the counters of orders that have notice, and those orders, as a bit for each place in the rule.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Apart(ClassSet, u32);
+
+const _: () = assert!(MOST_ORDERS <= u32::BITS as usize);
+
+impl BitOr for Apart {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0, self.1 | other.1)
+    }
+}
+
+/// The selectors by which an order drops or limits.
+fn selectors(order: &Order) -> impl Iterator<Item = Selector> + use<> {
+    Order::at_edges(std::slice::from_ref(order)).into_iter().flat_map(|it| it.matches).map(|it| it.selector)
+}
+
+/// A rate limit that lets more through than the row's action answers no flood, though it can hide one from the export.
+fn is_lenient(order: &Order, rule: &Rule) -> bool {
+    order.chosen_match().is_some_and(|it| it.action.allowed_bps() > rule.filter.action.allowed_bps())
+}
+
+fn ends_by(order: &Order, by: Time) -> bool {
+    order.until.is_some_and(|until| until <= by)
+}
+
+/// The classes that no automatic match touches, and none of some orders.
+fn beside<'a>(rule: &Rule, orders: impl Iterator<Item = &'a Order>) -> ClassSet {
+    ClassSet::ALL.without(
+        orders.flat_map(selectors).fold(rule.filter.classes.as_matched(), |all, it| all | it.classes()),
+    )
+}
+
+/// The classes in which a rule has no answer left `by` some time.
+fn exposed(rule: &Rule, by: Time) -> ClassSet {
+    beside(rule, rule.orders.iter().filter(|it| !ends_by(it, by) && !is_lenient(it, rule)))
+}
+
+/// What a rule's orders stop of a flood: in its `shared` classes those that end `by` some time, and those counted `apart`.
+fn stopping(rule: &Rule, by: Time, shared: ClassSet, apart: Apart) -> impl Iterator<Item = Selector> {
+    // A rate limit's traffic must not come to be dropped for a flood that another rate limit may have met.
+    let unshared = beside(rule, rule.orders.iter().filter(|it| !ends_by(it, by)));
+    rule.orders.iter().enumerate().flat_map(move |(place, order)| {
+        let shared = match ends_by(order, by) {
+            true if is_lenient(order, rule) => shared & unshared,
+            true => shared,
+            false => ClassSet::NONE,
+        };
+        let flooded = if apart.1 >> place & 1 == 1 { shared | apart.0 } else { shared };
+        let floods = Selector::for_classes(flooded.as_matched()).collect_vec();
+        selectors(order).cartesian_product(floods).filter_map(|(own, flood)| own.and(flood))
     })
 }
 
-/// The classes in which a rule has no match left `by` some time.
-fn exposed(rule: &Rule, by: Time) -> ClassSet {
-    let [_, staying] = ending_and_staying(rule, by);
-    ClassSet::ALL.without(staying.iter().fold(rule.filter.classes.as_matched(), |all, it| all | it.classes()))
+/// The bit of the order with notice that a counter is for.
+fn marked(rule: &Rule, mark: u32) -> Option<u32> {
+    let has_it = |order: &Order| {
+        order.ending_from.is_some() && selectors(order).any(|it| order_mark(&rule.filter, it) == mark)
+    };
+    rule.orders.iter().position(has_it).map(|place| 1 << place)
 }
 
-/// Whether all the orders that edges count as ending do so `by` some time.
-fn all_noticed_end(rule: &Rule, by: Time) -> bool {
-    rule.orders.iter().all(|it| it.ending_from.is_none() || it.until.is_some_and(|until| until <= by))
-}
-
-/// A recent second whose drops alone were over a limit that someone chose, and its flooded classes that only the next orders to end
-/// can have stopped. Counters are not sampled, so they need no test of chance. A second that has been read comes first, since the
-/// export may tell the classes in a counter apart.
+/// Counters are not sampled, so they need no test of chance. A second that has been read comes first, since the export may tell
+/// the classes in a counter apart.
 pub(crate) fn dropped_flood(
     account: &Account,
     rule: &Rule,
     Context { plan, now, .. }: Context<'_>,
-) -> Option<(Epoch, ClassSet)> {
+) -> Option<DroppedFlood> {
     let next =
         rule.orders.iter().filter_map(|it| it.until).min().filter(|it| it.ms_since(now) <= FRESH_MS)?;
     let by = next.max(now.plus_ms(AHEAD_MS));
@@ -159,32 +211,41 @@ pub(crate) fn dropped_flood(
                 second.load(&[ClassLimit { classes, limit }])?.least.min(limit.load(second.dropping().least));
             (load >= 1.0).then(|| heaviest(second.hit_parts(classes), limit))?
         });
-        let limits = row.limits.by_class.iter().chain([&overall]).filter(|_| all_noticed_end(rule, by));
-        let apart = limits.filter_map(|on| heaviest(second.left_to_ending_orders(on.classes), on.limit));
-        Some((second.is_read(), (epoch, each.chain(apart).reduce(|all, more| all | more)?)))
+        // An order that has been given since may have taken the flood over.
+        let counted = second.left_to_ending_orders(rule.revision);
+        let counted = counted
+            .filter_map(|(mark, classes, it)| Some((Apart(classes, marked(rule, mark)?), it)))
+            .collect_vec();
+        let apart = row.limits.by_class.iter().chain([&overall]).filter_map(|on| {
+            heaviest(
+                counted.iter().copied().filter(|(it, _)| it.0.without(on.classes).is_empty()).collect(),
+                on.limit,
+            )
+        });
+        let (shared, apart) = (each.reduce(BitOr::bitor), apart.reduce(BitOr::bitor));
+        let flood =
+            DroppedFlood { epoch, shared: shared.unwrap_or_default(), apart: apart.unwrap_or_default() };
+        (shared.is_some() || apart.is_some()).then_some((second.is_read(), flood))
     });
     floods.max_by_key(|(is_read, _)| *is_read).map(|(_, flood)| flood)
 }
 
-/// The classes of the fewest parts that leave the rest under a limit. `None` if all of them are under it together.
-fn heaviest(parts: Vec<(ClassSet, Volume)>, limit: Limit) -> Option<ClassSet> {
-    let (mut classes, mut left) = (ClassSet::NONE, parts.iter().map(|(_, volume)| *volume).sum());
+/// The fewest parts that leave the rest under a limit. `None` if all of them are under it together.
+fn heaviest<T: BitOr<Output = T> + Default + PartialEq>(parts: Vec<(T, Volume)>, limit: Limit) -> Option<T> {
+    let (mut chosen, mut left) = (T::default(), parts.iter().map(|(_, volume)| *volume).sum());
     for (part, volume) in
         parts.into_iter().sorted_by_key(|(_, volume)| Reverse(limit.load(*volume).to_bits()))
     {
         if limit.load(left) >= 1.0 {
-            (classes, left) = (classes | part, left.less(volume));
+            (chosen, left) = (chosen | part, left.less(volume));
         }
     }
-    Some(classes).filter(|it| !it.is_empty())
+    Some(chosen).filter(|it| *it != T::default())
 }
 
-/// A rule's automatic matches with what its orders that end `by` some time stop of these classes, if that is more.
-fn inherited(rule: &Rule, flooded: ClassSet, by: Time) -> Option<Matching> {
-    let (own, [ending, _]) = (rule.filter.matching(), ending_and_staying(rule, by));
-    let stopped = ending.into_iter().flat_map(|order| {
-        Selector::for_classes(flooded.as_matched()).filter_map(move |flood| order.and(flood))
-    });
+/// A rule's automatic matches with these selectors, if that is more.
+fn inherited(rule: &Rule, stopped: impl Iterator<Item = Selector>) -> Option<Matching> {
+    let own = rule.filter.matching();
     let selectors = stopped.filter(|new| !own.selectors().any(|old| old.holds(*new))).unique().collect_vec();
     let classes = selectors.iter().map(|it| it.classes()).reduce(|all, more| all | more)?;
     let generation = own.fingerprint.as_ref().map_or(0, |it| it.generation.saturating_add(1));

@@ -95,7 +95,13 @@ impl Order {
             })
         });
         let forced = orders.iter().filter(|it| matches!(it.measure, Measure::Step { is_forced: true, .. }));
-        (!orders.is_empty()).then(|| Manual { matches: matches.collect(), step: step(forced) })
+        (!orders.is_empty()).then(|| Manual { matches: matches.collect(), step: step(forced), reach: None })
+    }
+
+    /// Its match, if that has an action of its own.
+    pub(crate) fn chosen_match(&self) -> Option<Match> {
+        let Measure::Match { selector, action } = self.measure else { return None };
+        Some(Match { selector, action: action? })
     }
 }
 

@@ -84,7 +84,7 @@ impl Sight<'_> {
 
     /// The revision of a review of some orders, or of the target alone. What floods add to its own rule is no part of it.
     pub fn revision(&self, asked: Option<&[Measure]>) -> u64 {
-        let Self { ledger, permit: Permit { target, row, except }, at } = *self;
+        let Self { ledger, permit: Permit { target, row, except, .. }, at } = *self;
         let of_rule = |it: &Rule| (it.id().clone(), it.exact_revision(), it.filter.step(), it.filter.action);
         let rule = ledger.rule(*target);
         let steps = [Mitigation::Divert, Mitigation::Blackhole].map(|it| ledger.abilities().has(it));

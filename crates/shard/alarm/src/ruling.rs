@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Action, Blend, ClassSet, Filter, Fingerprint, Headers, Manual, Selector};
+use floodwall_model::{Action, Blend, ClassSet, Filter, Fingerprint, Headers, Manual, Reach, Selector};
 use floodwall_wire::alarm::Tag;
 use ipnet::IpNet;
 
@@ -58,6 +58,20 @@ impl Ruling {
     pub(crate) fn spares(&self, host: IpAddr) -> bool {
         let before = &self.except[..self.except.partition_point(|range| range.network() <= host)];
         before.last().is_some_and(|range| range.contains(&host))
+    }
+
+    /// The selectors of all that it drops or limits at an address in its target, whether or not that answers a flood.
+    pub(crate) fn acting_at(&self, host: IpAddr) -> Vec<Selector> {
+        if self.spares(host) {
+            let reach = self.reach().filter(|it| floodwall_policy::is_spared(&it.prefixes, host.into()));
+            return reach.into_iter().flat_map(|it| &it.matches).map(|it| it.selector).collect();
+        }
+        let ordered = self.manual.0.iter().flat_map(|it| &it.matches).map(|it| it.selector);
+        self.selectors.iter().copied().chain(ordered.filter(|it| !self.selectors.contains(it))).collect()
+    }
+
+    pub(crate) fn reach(&self) -> Option<&Reach> {
+        self.manual.0.as_ref()?.reach.as_ref()
     }
 
     #[inline]

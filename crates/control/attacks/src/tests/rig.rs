@@ -137,6 +137,7 @@ impl Controller {
             limit: ClassLimit { classes: ClassSet::ALL, limit: LIMIT },
             plan: 1,
             built_in: false,
+            stopped_by: None,
             span_end: at.plus_ms(-self.proof_age_ms),
             traffic: vec![(Class::Ntp, packets(1001))],
             matched: ClassSet::NONE,

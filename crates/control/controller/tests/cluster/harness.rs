@@ -160,6 +160,7 @@ impl Cluster {
             limit: ClassLimit { classes: ClassSet::ALL, limit: LIMIT },
             plan: self.held.lock().unwrap().values().map(|(plan, _)| plan.version).max().unwrap(),
             built_in: false,
+            stopped_by: None,
             span_end: now,
             traffic: vec![(class, Volume { packets: 2000, bytes: 200_000 })],
             matched,

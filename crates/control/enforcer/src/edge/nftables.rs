@@ -13,13 +13,13 @@
 mod batches;
 mod chains;
 mod jumps;
+mod source;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use floodwall_model::{Filter, LONGEST_PACKET, Match, Volume};
+use floodwall_model::{LONGEST_PACKET, Volume};
 use ipnet::IpNet;
 use itertools::Itertools;
 use serde::Deserialize;
@@ -28,9 +28,10 @@ use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::batches::{Step, nft, send};
-use self::chains::{Chain, Level, MOST_CELLS, chain_name, scope_of, target_of};
+use self::chains::{Chain, Level, chain_name, scope_of, target_of};
 use self::jumps::{Jumps, ListedMap};
-use super::{Counted, Edge, EdgeError, Lack, Terms, possible};
+use self::source::Source;
+use super::{Counted, Edge, EdgeError, Lack, Terms};
 use crate::wanted::Filters;
 
 const TABLE: &str = "inet floodwall";
@@ -48,9 +49,6 @@ pub(super) struct Nftables {
     /// What has been read and not returned, because the reading was cancelled.
     drops: Vec<Counted>,
 }
-
-/// A filter's spared ranges, its matches and the cells inside it.
-type Source = (Vec<IpNet>, [Vec<Match>; 2], Vec<IpNet>);
 
 /// The table as it was last listed, with the changes since.
 #[derive(Debug, Default)]
@@ -98,18 +96,10 @@ impl Edge for Nftables {
             let narrower = filters.range(target..).skip(1).map(|(inner, _)| *inner);
             let cells =
                 narrower.take_while(|inner| target.contains(inner)).chain(terms.guard.rows_inside(target));
-            let is_spared = |cell: &IpNet| {
-                let before = &filter.except[..filter.except.partition_point(|spared| spared <= cell)];
-                before.last().is_some_and(|spared| spared.contains(cell))
-            };
-            let cells: Vec<_> = cells.filter(|cell| !is_spared(cell)).take(MOST_CELLS + 1).collect();
-            let matches = staying_and_ending(filter)
-                .map(|it| possible(it.into_iter(), target, terms.trusted).collect());
-            let source = (filter.except.clone(), matches, cells);
-            let (name, source) = (chain_name(target), &*self.sources.entry(target).or_insert(source));
+            let source = &*self.sources.entry(target).or_insert(Source::of(filter, cells, terms.trusted));
+            let name = chain_name(target);
             let chain = old.remove(&name).filter(|_| sources.get(&target) == Some(source));
-            let new = || Chain::filter(target, &source.0, source.1.clone(), &source.2);
-            (name, chain.unwrap_or_else(new))
+            (name, chain.unwrap_or_else(|| Chain::filter(target, source)))
         });
         self.wanted = chains.collect();
     }
@@ -140,28 +130,6 @@ impl Edge for Nftables {
             .map(|target| (*target, Lack { why: "the kernel does not have it".into(), carried: None }))
             .collect()
     }
-}
-
-/// A filter's matches, with its ending orders apart. They then count just the floods that their end would let through.
-///
-/// That cannot be if one of them takes packets ahead of a more lenient match that answers their flood and stays.
-fn staying_and_ending(filter: &Filter) -> [Vec<Match>; 2] {
-    let ordered = filter.manual_matches().zip(filter.ordered());
-    let ending = Vec::from_iter(ordered.filter_map(|(it, order)| order.ending_from.and(Some(it))));
-    if !ending.is_empty() {
-        let mut rest = filter.clone();
-        rest.manual.iter_mut().for_each(|it| Arc::make_mut(it).matches.retain(|it| it.ending_from.is_none()));
-        let staying = Vec::from_iter(rest.matches());
-        let is_overtaken = |it: &Match| {
-            let bps = it.action.allowed_bps();
-            let mut ahead = ending.iter().filter(|order| order.action.allowed_bps() < bps);
-            bps <= filter.action.allowed_bps() && ahead.any(|order| order.selector.and(it.selector).is_some())
-        };
-        if !staying.is_empty() && !staying.iter().any(is_overtaken) {
-            return [staying, ending];
-        }
-    }
-    [filter.matches().collect(), Vec::new()]
 }
 
 impl Known {

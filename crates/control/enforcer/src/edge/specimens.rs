@@ -2,7 +2,11 @@
 
 use std::net::IpAddr;
 
-use floodwall_model::{Action, Match, Protocol, Selector, TcpFlags};
+use floodwall_model::{
+    Abilities, Action, ClassSet, Escalation, Filter, Fingerprint, Limits, Manual, ManualMatch, Match,
+    Mitigation, Plan, Protocol, Row, Selector, TcpFlags, Threshold,
+};
+use floodwall_policy::{self as policy, Fate, Term};
 use ipnet::IpNet;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -49,10 +53,51 @@ impl Packet {
             && (self.is_later_fragment || !it.fragment)
     }
 
+    /// The strictest that some terms ask for it.
+    pub(super) fn fate(self, terms: &[Term], trusted: &[IpNet]) -> Fate {
+        let Self {
+            protocol,
+            src,
+            src_port,
+            dst_port,
+            length,
+            flags: tcp_flags,
+            is_later_fragment: is_fragment,
+            ..
+        } = self;
+        let packet =
+            floodwall_model::Packet { protocol, src, src_port, dst_port, length, tcp_flags, is_fragment };
+        terms.iter().map(|term| term.fate(&packet, self.dst, trusted)).min().unwrap_or(Fate::Pass)
+    }
+
     /// What the strictest match that hits it lets through.
     pub(super) fn allowance(self, matches: &[Match]) -> Option<u64> {
         matches.iter().filter(|it| self.meets(it.selector)).map(|it| it.action.allowed_bps()).min()
     }
+}
+
+/// A row that accepts every step, around a never-block address, a row of its customer's that accepts none, one that is only never
+/// diverted, and another customer's.
+pub(super) fn mixed_plan() -> Plan {
+    let both = Escalation { divert: Threshold::Always, ..Escalation::BLACKHOLE };
+    let rows = [
+        ("acme", "10.0.0.0/8", both),
+        ("acme", "10.0.0.8/30", Escalation::NONE),
+        ("acme", "10.0.0.16/30", Escalation::BLACKHOLE),
+        ("bolt", "10.0.0.24/30", both),
+    ];
+    let rows = rows.map(|(customer, prefix, escalation)| Row {
+        customer: customer.into(),
+        prefix: net(prefix),
+        limits: Limits::NONE,
+        action: Action::Drop,
+        alert_only: false,
+        by_protocol: false,
+        escalation,
+    });
+    let policy =
+        floodwall_model::Policy { never_block: vec![net("10.0.0.5/32")].into(), ..Default::default() };
+    Plan { version: 1, from: 0, customers: rows.to_vec().into(), shards: 1, members: Vec::new(), policy }
 }
 
 pub(super) struct Dice(pub(super) u64);
@@ -89,6 +134,59 @@ impl Dice {
             fragment: self.below(5) == 0,
         };
         if selector.is_empty() { self.any_match() } else { Match { selector, action: self.action() } }
+    }
+
+    /// Some filters inside [`mixed_plan`]'s outer row, as a controller would make them, with any orders and steps.
+    pub(super) fn any_rules(&mut self, plan: &Plan) -> Vec<Filter> {
+        let targets = ["0/27", "0/28", "8/29", "16/28", "8/30", "1/32", "9/32", "17/32", "25/32"];
+        let targets = targets.map(|it| net(&format!("10.0.0.{it}")));
+        let chosen = Vec::from_iter(targets.into_iter().filter(|_| self.below(3) == 0));
+        let rule = |target| {
+            let permit = policy::permit(plan, target).expect("it is in a row");
+            let selectors = Vec::from_iter((0..self.below(3)).map(|_| self.any_match().selector));
+            let classes = selectors.iter().fold(ClassSet::NONE, |all, it| all | it.classes()).as_matched();
+            let fingerprint = Fingerprint {
+                generation: 1,
+                selectors,
+                collateral: None,
+                is_separable: true,
+                only_adds: false,
+            };
+            let fingerprint = (!classes.is_empty() && self.below(2) == 0).then(|| fingerprint.into());
+            let mut orders = Vec::new();
+            for _ in 0..self.below(3) + usize::from(classes.is_empty()) {
+                let Match { selector, action } = self.any_match();
+                let order = ManualMatch::new(selector, (self.below(4) > 0).then_some(action), 0);
+                orders.push(ManualMatch { ending_from: self.maybe(&[1]), ..order });
+            }
+            let chosen =
+                orders.iter().filter_map(|it| Some(Match { selector: it.selector, action: it.action? }));
+            let manual =
+                Manual { reach: permit.reach(chosen.collect()), matches: orders, ..Manual::default() };
+            let filter = Filter {
+                classes,
+                fingerprint,
+                manual: (!manual.matches.is_empty()).then(|| manual.into()),
+                mitigation: self.pick(&[
+                    Mitigation::Filter,
+                    Mitigation::Filter,
+                    Mitigation::Divert,
+                    Mitigation::Blackhole,
+                ]),
+                action: self.action(),
+                ..permit.filter("r".into(), ClassSet::NONE.into(), Abilities::ALL)
+            };
+            policy::Guard::new(plan).correct(&filter).expect("it is permitted").unwrap_or(filter)
+        };
+        chosen.into_iter().map(rule).collect()
+    }
+
+    /// One to any address of [`mixed_plan`].
+    pub(super) fn any_packet_in_plan(&mut self) -> Packet {
+        Packet {
+            dst: [10, 0, 0, self.pick(&[1, 2, 5, 8, 9, 12, 17, 20, 25, 30])].into(),
+            ..self.any_packet()
+        }
     }
 
     pub(super) fn any_packet(&mut self) -> Packet {

@@ -68,6 +68,7 @@ impl Rig {
             limit: ClassLimit { classes, limit: Limit { pps: 1, bps: 1 } },
             plan: 1,
             built_in: false,
+            stopped_by: None,
             span_end: now,
             traffic: Vec::new(),
             matched: ClassSet::NONE,

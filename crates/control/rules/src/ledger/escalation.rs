@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{Abilities, Action, Filter, Mitigation, Plan, Time, Volume};
+use floodwall_model::{Abilities, Action, Filter, Manual, Mitigation, Plan, Time, Volume};
 use ipnet::IpNet;
 
 use crate::policy::{self, Permit};
@@ -85,6 +85,8 @@ impl Ledger {
         let steps = escalation::steps(permit.row, &filter, is_cover, orders, self.abilities);
         let mitigation = escalation::nearest(steps, step);
         let action = if mitigation == Mitigation::Blackhole { Action::Drop } else { filter.action };
-        Filter { manual: Order::at_edges(orders).map(Arc::new), mitigation, action, seniority, ..filter }
+        let reach = || permit.reach(orders.iter().filter_map(Order::chosen_match).collect());
+        let manual = Order::at_edges(orders).map(|it| Arc::new(Manual { reach: reach(), ..it }));
+        Filter { manual, mitigation, action, seniority, ..filter }
     }
 }

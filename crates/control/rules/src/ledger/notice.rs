@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use floodwall_model::Time;
+use floodwall_model::{Manual, Time};
 use ipnet::IpNet;
 
 use crate::{Ledger, Order};
@@ -26,7 +26,8 @@ impl Ledger {
             for order in rule.orders.iter_mut().filter(|it| it.is_owed_notice(by)) {
                 order.ending_from = Some(self.version);
             }
-            rule.filter.manual = Order::at_edges(&rule.orders).map(Arc::new);
+            let reach = rule.filter.reach().cloned();
+            rule.filter.manual = Order::at_edges(&rule.orders).map(|it| Arc::new(Manual { reach, ..it }));
             self.touch(target, at);
         }
     }

@@ -58,8 +58,7 @@ pub(crate) struct Standing {
     pub(crate) dropped: Volume,
     /// The traffic seen in the newest second that has been read.
     pub(crate) seen: Volume,
-    /// A recent second in which the drops alone were a flood, and the classes of it that only the next orders to end can have stopped.
-    pub(crate) dropped_flood: Option<(Epoch, ClassSet)>,
+    pub(crate) dropped_flood: Option<expiry::DroppedFlood>,
     /// As in [`Account::export_lag`].
     pub(crate) export_lag: Epoch,
 }

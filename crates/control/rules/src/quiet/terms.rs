@@ -25,14 +25,15 @@ pub(super) fn plan_in(epoch: Epoch, context: Context<'_>) -> &Plan {
 
 /// `None` for a host's rule.
 pub(super) fn wide(rule: &Rule, notes: &Notes, plan: &Plan) -> Option<Wide> {
-    let (target, except) = (rule.target(), &rule.filter.except);
+    let target = rule.target();
     (target.prefix_len() < target.max_prefix_len()).then(|| {
+        let except = policy::untouched(&rule.filter);
         let inner = plan.customers.inside(target).map(|row| row.prefix).filter(|row| *row != target);
         let mut inner_rows = policy::outermost(inner.chain(except.iter().copied()));
         inner_rows.retain(|row| except.binary_search(row).is_err());
         let limit = overall_limit(rule, notes, plan).filter(|_| rule.is_automatic()).unwrap_or(Limit::NONE);
         let inner_limit = inner_limit(&inner_rows, plan);
-        Wide { except: except.clone(), inner_rows, inner_limit, limit }
+        Wide { except, inner_rows, inner_limit, limit }
     })
 }
 

@@ -1,6 +1,6 @@
 //! An order that runs out in mid-flood leaves no gap, and no more of itself than the flood needs.
 
-use floodwall_model::{Class, ClassLimit, ClassSet};
+use floodwall_model::{Action, Class, ClassLimit, ClassSet};
 use floodwall_rules::{Block, Command, Measure, Origin};
 use itertools::{Itertools, iproduct};
 
@@ -138,7 +138,7 @@ fn an_order_that_is_counted_apart_ends_if_another_stops_its_flood() {
         rig.pass(given_after, &counted_apart(4 * LIMIT, 2 * LIMIT));
         order(&mut rig, &["udp length 1400"], lasts);
         rig.pass(18 - given_after, &counted_apart(4 * LIMIT, 0));
-        rig.pass(7, &counted_apart(4 * LIMIT, lasts.map_or(0, |_| 2 * LIMIT)));
+        rig.pass(7, &Second { by_order: Some("udp length 1400"), ..counted_apart(4 * LIMIT, 2 * LIMIT) });
         assert_eq!(
             rig.matches(VICTIM).into_iter().sorted().collect_vec(),
             ["udp length 1400", "udp length 90"]
@@ -147,23 +147,48 @@ fn an_order_that_is_counted_apart_ends_if_another_stops_its_flood() {
 }
 
 #[test]
-#[should_panic(expected = "the second flood has no match")]
-fn known_issue_an_order_that_ends_seconds_before_another_leaves_no_gap_for_a_hidden_flood() {
-    let mut rig = fingerprinted();
-    order(&mut rig, &["udp length 1400"], Some(20));
-    order(&mut rig, &["udp dst-port 19"], Some(22));
-    rig.pass(21, &counted_apart(4 * LIMIT, 2 * LIMIT));
-    assert!(rig.matches(VICTIM).contains(&"udp length 1400".into()), "the second flood has no match");
+fn orders_that_end_seconds_apart_leave_no_gap_for_a_hidden_flood_under_any_of_them_and_keep_no_other() {
+    let texts = ["udp length 1400", "udp dst-port 19", "udp dst-port 20"];
+    for (apart, flooded) in iproduct!(0..6, texts) {
+        let mut rig = fingerprinted();
+        (0..3).for_each(|place| order(&mut rig, &[texts[place as usize]], Some(20 + apart * place)));
+        for second in 0..35 {
+            rig.pass(1, &Second { by_order: Some(flooded), ..counted_apart(4 * LIMIT, 2 * LIMIT) });
+            assert!(
+                rig.matches(VICTIM).contains(&flooded.into()),
+                "{flooded} is gone in {second}, {apart} s apart"
+            );
+        }
+        assert_eq!(rig.matches(VICTIM).len(), 2, "{flooded}, {apart} s apart");
+    }
+}
+
+fn limit_order(rig: &mut Rig, text: &str, lasts_seconds: Option<u32>) {
+    let block = Block::new(net(VICTIM), ClassSet::NONE, None, "bob");
+    let measure =
+        Measure::Match { selector: text.parse().unwrap(), action: Some(Action::RateLimit { bps: 8000 }) };
+    rig.apply(Command::Block(Block { measures: vec![measure], lasts_seconds, ..block })).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "the second flood has no match")]
-fn known_issue_an_order_leaves_no_gap_for_a_hidden_second_flood_of_one_protocol() {
-    let mut rig = fingerprinted();
-    order(&mut rig, &["udp length 1400"], Some(20));
-    rig.pass(10, &counted_apart(2 * LIMIT, 0));
-    rig.pass(11, &counted_apart(4 * LIMIT, 0));
-    assert_eq!(rig.matches(VICTIM).len(), 2, "the second flood has no match");
+fn a_rate_limit_that_hides_a_flood_leaves_no_gap_and_one_that_does_not_leaves_nothing() {
+    for (dropped, is_counted_apart) in iproduct!([LIMIT * 5 / 2, LIMIT / 2], [false, true]) {
+        let mut rig = Rig::new();
+        limit_order(&mut rig, "udp src-port 123", Some(20));
+        let posted = Second::quiet().dropped([Some(dropped), Some(0)]);
+        rig.pass(22, &if is_counted_apart { counted_apart(dropped, dropped) } else { posted });
+        let left = rig.ledger.filters().map(|it| (texts(&it), it.actions()[1])).next();
+        assert_eq!(left, (dropped > LIMIT).then(|| (vec!["udp src-port 123".to_owned()], Action::Drop)));
+    }
+}
+
+#[test]
+fn a_rate_limit_does_not_become_a_drop_for_a_flood_that_another_may_have_met() {
+    let mut rig = Rig::new();
+    limit_order(&mut rig, "udp dst-port 443", Some(20));
+    limit_order(&mut rig, "udp dst-port 53", None);
+    rig.pass(22, &Second::quiet().dropped([Some(3 * LIMIT), Some(0)]));
+    assert_eq!(rig.matches(VICTIM), ["udp dst-port 53 over 8000"]);
 }
 
 /// One counter doubles alike whether the first flood has grown, or a second has come under the order. The first is owed the

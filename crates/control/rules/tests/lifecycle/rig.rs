@@ -6,7 +6,7 @@ use std::sync::Arc;
 use floodwall_account::Account;
 use floodwall_model::*;
 use floodwall_rules::*;
-use floodwall_wire::drops::{Counter, Dropped, Drops, Scope, Total, rule_mark};
+use floodwall_wire::drops::{Counter, Dropped, Drops, Scope, Total, order_mark, rule_mark};
 use floodwall_wire::edge::{Counting, EdgeReport, Orphan};
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::reading::{CustomerExport, Export, Reading, Readings, Undoubted};
@@ -95,8 +95,9 @@ pub(crate) struct Second {
     pub(crate) pollers: (floodwall_wire::drops::Headcount, Epoch),
     /// The class that the edges' counters name, if they are not for the whole target.
     pub(crate) counted_as: Option<Class>,
-    /// So many of those are counted apart, while the filter has an order that is ending.
+    /// So many of those are counted apart while an order is ending, which is the one with this match or else the first.
     pub(crate) only_ordered: u64,
+    pub(crate) by_order: Option<&'static str>,
     /// What is seen is spread evenly over this many hosts of one subnet.
     pub(crate) hosts: u64,
     /// What the replicas say that the rule's selectors hit.
@@ -139,6 +140,7 @@ impl Second {
             pollers: Default::default(),
             counted_as: None,
             only_ordered: 0,
+            by_order: None,
             hosts: 1,
             hit: Vec::new(),
             with_unruled: Vec::new(),
@@ -291,6 +293,7 @@ impl Rig {
             limit: ClassLimit { classes: ClassSet::ALL, limit: limit(LIMIT) },
             plan: self.plan.version,
             built_in: false,
+            stopped_by: None,
             span_end: self.now,
             traffic: vec![(class, packets(2 * LIMIT))],
             matched,
@@ -633,14 +636,17 @@ impl Rig {
                 let volume = self.totals.entry((index, filter.rule_id.clone())).or_default();
                 *volume += packets(count);
                 let total = Total { rule: rule_mark(&filter.rule_id), since: 0, volume: *volume };
-                let has_ending = filter.ordered().iter().any(|it| it.ending_from.is_some());
-                let apart = second.only_ordered * u64::from(has_ending);
-                let [mut all, ending] = [(count - apart, false), (apart, true)].map(|(count, is_ending)| {
+                let mut ending =
+                    filter.ordered().iter().filter(|it| it.ending_from.is_some()).map(|it| it.selector);
+                let order = ending.find(|it| second.by_order.is_none_or(|text| it.to_string() == text));
+                let mark = order.map(|it| order_mark(&filter, it));
+                let apart = second.only_ordered * u64::from(mark.is_some());
+                let [mut all, ending] = [(count - apart, None), (apart, mark)].map(|(count, mark)| {
                     let mut line = dropped(filter.target, count, second.backlog.min(count), total);
                     let scope = &mut line.counters[0].scope;
-                    (scope.classes, scope.is_ending) =
-                        (second.counted_as.map_or(filter.stopped(), Into::into), is_ending);
-                    scope.cell = scope.cell.or(is_ending.then_some(filter.target));
+                    (scope.classes, scope.ending) =
+                        (second.counted_as.map_or(filter.stopped(), Into::into), mark);
+                    scope.cell = scope.cell.or(mark.and(Some(filter.target)));
                     line
                 });
                 all.counters.extend(ending.counters.into_iter().filter(|_| apart > 0));

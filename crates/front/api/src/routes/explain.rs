@@ -104,7 +104,8 @@ pub(super) async fn explain(
     // What is wider than its row is about another row's traffic.
     let is_own = |target: &IpNet| row.prefix.contains(target) && target.contains(&address);
     let takes = |rule: &floodwall_rules::Rule| {
-        rule.target().contains(&address) && !rule.filter.except.iter().any(|range| range.contains(&address))
+        let untouched = floodwall_rules::policy::untouched(&rule.filter);
+        rule.target().contains(&address) && !untouched.iter().any(|range| range.contains(&address))
     };
     let holding = views.iter().filter(|view| takes(&view.rule) || is_own(&view.rule.target()));
     let changed = holding.clone().filter(|view| view.rule.version > view.rule.first_version);

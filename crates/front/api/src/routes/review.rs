@@ -146,7 +146,7 @@ async fn outcome(
             revision: sight.revision(asked),
             overridden: sight.overrides(&block.measures).iter().map(ToString::to_string).collect(),
             suppressed_until: ledger.suppressed_until(permit.target, now),
-            except: permit.except.to_vec(),
+            except: floodwall_rules::policy::untouched(&filter),
             hits: None,
         })
     });

@@ -280,7 +280,7 @@ impl Rule {
             mitigation: rule.filter.step(),
             protocols: rule.filter.stopped().protocols().collect(),
             signatures: rule.filter.stopped().signatures().collect(),
-            except: rule.filter.except.clone(),
+            except: floodwall_rules::policy::untouched(&rule.filter),
             matches_text: words::matches(&matches),
             matches: matches.into_iter().map(JsonMatch::from).collect(),
             collateral: collateral

@@ -38,6 +38,8 @@ pub(super) struct Flood {
     pub(super) classes: ClassSet,
     /// What its rule matches, or last matched.
     pub(super) matched: ClassSet,
+    /// The wider rule whose finer matches stopped it when it was last proved, and their classes.
+    pub(super) stopped_by: Option<(IpNet, ClassSet)>,
     /// The first second that was over a limit, and the last in which it was proved.
     pub(super) onset: Option<Epoch>,
     pub(super) proved_in: Option<Epoch>,

@@ -27,8 +27,8 @@ const NEARLY_A_HOLD: Epoch = 50;
 /// The most proofs that wait for the next poll.
 const MOST_PROOFS: usize = 1 << 17;
 
-/// A target, the second in which it was over a limit, and the classes of its flood.
-type Proof = (IpNet, Epoch, ClassSet);
+/// A target, the second in which it was over a limit, the classes of its flood, and the wider rule that stops some.
+type Proof = (IpNet, Epoch, ClassSet, Option<(IpNet, ClassSet)>);
 
 #[derive(Default)]
 pub(crate) struct Floods {
@@ -102,7 +102,15 @@ impl Floods {
     /// It only takes note, since the proof is on its way to a filter.
     pub(crate) fn handle_proof(&mut self, crossing: &Crossing) {
         if self.proofs.len() < MOST_PROOFS {
-            self.proofs.push((crossing.target, crossing.span_end.plus_ms(-1).epoch(), crossing.classes));
+            let stopped_by = crossing.stopped_by.as_deref().map(|(rule, selectors)| {
+                (*rule, selectors.iter().fold(ClassSet::NONE, |all, it| all | it.classes()))
+            });
+            self.proofs.push((
+                crossing.target,
+                crossing.span_end.plus_ms(-1).epoch(),
+                crossing.classes,
+                stopped_by,
+            ));
         }
     }
 
@@ -110,8 +118,9 @@ impl Floods {
         std::mem::take(&mut self.proofs).into_iter().for_each(|proof| self.take_in(proof, detector, now));
     }
 
-    fn take_in(&mut self, (target, epoch, classes): Proof, detector: &mut Detector, now: Epoch) {
+    fn take_in(&mut self, (target, epoch, classes, stopped_by): Proof, detector: &mut Detector, now: Epoch) {
         let Some(flood) = self.flood(target, detector, now) else { return };
+        flood.stopped_by = stopped_by;
         flood.has_widened |= !classes.without(flood.classes).is_empty();
         flood.classes = flood.classes | classes.as_matched();
         flood.onset = flood.onset.or(Some(epoch));
@@ -259,6 +268,18 @@ impl Floods {
         let others =
             floods.map(|(other, flood)| (other, flood.matched)).chain(rules.map(|(other, it)| (other, *it)));
         let others: BTreeMap<_, _> = others.filter(|(other, _)| row_of(*other) == row).collect();
-        Cells::of((target, matched), others)
+        let mut cells = Cells::of((target, matched), others);
+        let alerts = self
+            .by_target
+            .get(&target)
+            .map(|it| (target, it))
+            .into_iter()
+            .chain(inside(&self.by_target, target));
+        for (alert, by) in alerts.filter_map(|(alert, flood)| Some((alert, flood.stopped_by?))) {
+            if self.rules.contains_key(&by.0) && !self.rules.contains_key(&alert) {
+                cells.hand_over(alert, by);
+            }
+        }
+        cells
     }
 }

@@ -393,6 +393,7 @@ impl Detector {
             limit: proof.limit,
             plan: self.plan.version,
             built_in: case.test != Test::Chosen,
+            stopped_by: None,
             span_end: self.time(second.end).min(self.now.max(self.time(second.start))),
             traffic: traffic.filter(|(_, volume)| *volume != Volume::ZERO).collect(),
             matched,

@@ -191,8 +191,8 @@ impl Detector {
         if is_subnets { subnet } else { host }
     }
 
-    /// A second's traffic to some of the rows inside a target, less these ranges and what narrower rules match. With it
-    /// comes the highest load of any target in those rows.
+    /// A second's traffic to some of the rows inside a target, less what narrower rules match and these ranges, as far as
+    /// no order reaches into them. With it comes the highest load of any target in those rows.
     pub fn inner_rows(
         &self,
         target: IpNet,
@@ -200,7 +200,9 @@ impl Detector {
         except: &[IpNet],
         is_meant: impl Fn(&Row) -> bool,
     ) -> (ByClass, f32) {
-        let spared = except.iter().map(|range| (*range, ClassSet::ALL));
+        let reached =
+            self.tree.fine.get(&target).and_then(|(it, _)| it.reach()).map_or(&[][..], |it| &it.prefixes);
+        let spared = floodwall_policy::less(except, reached).into_iter().map(|range| (range, ClassSet::ALL));
         let aside = self.tree.ruled_or_spared(target).and(spared);
         let (second, mut all, mut highest) = (self.slices_of(epoch), Vec::new(), 0.0_f64);
         for row in self.plan.customers.inside(target).filter(|row| row.prefix != target && is_meant(row)) {
@@ -263,6 +265,7 @@ impl Detector {
             limit: ClassLimit { classes: ClassSet::ALL, limit },
             plan: self.plan.version,
             built_in: false,
+            stopped_by: None,
             span_end: self.time(end),
             traffic: Vec::new(),
             matched: ClassSet::NONE,

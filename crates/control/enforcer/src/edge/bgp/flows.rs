@@ -45,7 +45,7 @@ pub(super) struct Flow {
 }
 
 impl Flow {
-    /// Only a drop can be cut up. Each route of a rate limit would let the whole rate through.
+    /// Only a drop can be cut up. Each route of a rate limit would get only a small share of its rate.
     pub(super) fn avoiding_trusted(self) -> Self {
         Self { avoids_trusted: self.verb == Verb::Allow(0), ..self }
     }

@@ -19,8 +19,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_config::edge::Flowspec;
-use floodwall_model::{Action, Class, ClassSet, Filter, Grant, Match, Mitigation, Selector};
-use floodwall_policy::remainder;
+use floodwall_model::{Abilities, Action, Class, ClassSet, Filter, Grant, Match, Mitigation, Selector};
+use floodwall_policy::{self as policy, remainder};
 use ipnet::IpNet;
 use itertools::Itertools;
 
@@ -65,6 +65,8 @@ struct Claim {
     is_large: bool,
     /// The wider piece whose claim it repeats.
     repeats: Option<IpNet>,
+    /// Its piece is in the filter's reach, where no step and no fingerprint applies.
+    is_only_ordered: bool,
 }
 
 impl Claim {
@@ -79,8 +81,8 @@ impl Claim {
 
 /// The pieces of a target that a filter redirects, if the edge does that for it.
 pub(super) fn redirected(filter: &Filter, terms: Terms<'_>, flowspec: &Flowspec) -> Vec<IpNet> {
-    let is_redirected = flowspec.redirect.is_some() && filter.step() == Mitigation::Divert;
-    if is_redirected { terms.guard.diverted(filter) } else { Vec::new() }
+    let abilities = Abilities { divert: flowspec.redirect.is_some(), ..Abilities::NONE };
+    policy::step(filter, terms.guard, abilities).map_or(Vec::new(), |term| term.prefixes)
 }
 
 /// A redirect to a destination that is `withheld` reaches no router, so it does not replace its filter.
@@ -179,19 +181,22 @@ pub(super) fn fit(
 fn claims(filters: &Filters, terms: Terms<'_>, flowspec: &Flowspec) -> Vec<Claim> {
     let mut claims = Vec::new();
     for filter in filters.values() {
-        let (parts, seniority) = (
-            Part::all_of(possible(filter.coarse_matches(), filter.target, terms.trusted)),
-            &filter.seniority,
-        );
-        let strictest = parts.iter().map(|part| part.action).min_by_key(|action| action.allowed_bps());
+        let parts =
+            |matches: Vec<Match>| Part::all_of(possible(matches.into_iter(), filter.target, terms.trusted));
+        let filtering = policy::filtering(filter, filter.coarse_matches());
+        let (filtering, seniority) =
+            (filtering.map(|(pieces, it)| (pieces, parts(it))).collect_vec(), &filter.seniority);
+        let strictest =
+            filtering[0].1.iter().map(|part| part.action).min_by_key(|action| action.allowed_bps());
         let redirect = Part {
             selector: None,
             action: strictest.unwrap_or_default(),
             redirects: true,
             stays_ahead: false,
         };
-        let filtering = remainder(filter.target, &filter.except).into_iter();
-        let filtering = filtering.flat_map(|piece| parts.iter().map(move |part| (piece, *part)));
+        let filtering = filtering
+            .iter()
+            .flat_map(|(pieces, parts)| pieces.iter().copied().cartesian_product(parts.iter().copied()));
         let redirecting = redirected(filter, terms, flowspec).into_iter().map(|piece| (piece, redirect));
         for (piece, part) in filtering.chain(redirecting) {
             for is_large in [false, true] {
@@ -206,6 +211,7 @@ fn claims(filters: &Filters, terms: Terms<'_>, flowspec: &Flowspec) -> Vec<Claim
                     part,
                     is_large,
                     repeats: None,
+                    is_only_ordered: policy::is_spared(&filter.except, piece),
                 });
             }
         }
@@ -394,7 +400,11 @@ impl Table<'_> {
     fn parts<'c>(&self, claims: impl Iterator<Item = &'c Claim>) -> Vec<(IpNet, Part)> {
         let mut parts = Vec::new();
         for claim in claims {
-            match self.refined.get(&claim.target()).filter(|_| !claim.part.redirects) {
+            match self
+                .refined
+                .get(&claim.target())
+                .filter(|_| !claim.part.redirects && !claim.is_only_ordered)
+            {
                 Some(_)
                     if parts
                         .iter()
@@ -452,7 +462,9 @@ impl Table<'_> {
     /// Whether a redirect could take a destination's packets from a blackhole, which routers look up after FlowSpec.
     fn escapes_a_blackhole(&self, piece: IpNet) -> bool {
         let blackholes = |claim: &Claim| {
-            self.can_blackhole && self.filters[&claim.target()].step() == Mitigation::Blackhole
+            self.can_blackhole
+                && !claim.is_only_ordered
+                && self.filters[&claim.target()].step() == Mitigation::Blackhole
         };
         let around = || std::iter::successors(Some(piece), IpNet::supernet).flat_map(|it| self.at(it));
         self.at(piece).any(|claim| claim.part.is_lenient() || blackholes(claim))

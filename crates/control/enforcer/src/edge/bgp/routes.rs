@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use floodwall_config::edge::{Bgp, Community, Divert, Flowspec};
-use floodwall_model::{ClassSet, Filter, Mitigation};
-use floodwall_policy::{self as policy, Guard};
+use floodwall_model::{Abilities, ClassSet, Filter, Mitigation};
+use floodwall_policy::{self as policy, Guard, Term};
 use ipnet::IpNet;
 use itertools::Itertools;
 
@@ -98,25 +98,25 @@ pub(super) fn unicast(filters: &Filters, guard: &Guard, settings: &Bgp) -> Route
 
 /// The prefixes that are announced for a filter's step.
 pub(super) fn prefixes(filter: &Filter, guard: &Guard, settings: &Bgp) -> Vec<IpNet> {
-    match (filter.step(), &settings.divert) {
-        (Mitigation::Blackhole, _) if settings.blackhole.is_some() => {
-            policy::remainder(filter.target, &filter.except)
+    let (divert, blackhole) = (settings.divert.is_some(), settings.blackhole.is_some());
+    match (policy::step(filter, guard, Abilities { divert, blackhole, ..Abilities::NONE }), &settings.divert)
+    {
+        (Some(Term { prefixes, verb: policy::Verb::Divert }), Some(divert)) => {
+            covering(filter, prefixes, divert, guard)
         }
-        (Mitigation::Divert, Some(divert)) => covering(filter, divert, guard),
-        _ => Vec::new(),
+        (term, _) => term.map_or(Vec::new(), |it| it.prefixes),
     }
 }
 
-/// The prefixes that divert a target. They are widened to the set length as far as that takes nobody who must be left alone.
-fn covering(filter: &Filter, divert: &Divert, guard: &Guard) -> Vec<IpNet> {
+/// The prefixes that divert a target's pieces. They are widened to the set length as far as that takes nobody who must be left alone.
+fn covering(filter: &Filter, pieces: Vec<IpNet>, divert: &Divert, guard: &Guard) -> Vec<IpNet> {
     let longest = if filter.target.addr().is_ipv4() { divert.length_v4 } else { divert.length_v6 };
     let wider = |net: &IpNet| {
         let is_open =
             |wider: &IpNet| !filter.except.iter().any(|it| wider.contains(it)) && guard.may_divert(*wider);
         net.supernet().filter(|wider| wider.prefix_len() >= longest && is_open(wider))
     };
-    let pieces = guard.diverted(filter).into_iter();
-    policy::outermost(pieces.filter_map(|piece| std::iter::successors(Some(piece), wider).last()))
+    policy::outermost(pieces.into_iter().filter_map(|piece| std::iter::successors(Some(piece), wider).last()))
 }
 
 fn via(destination: IpNet, v4: Ipv4Addr, v6: Ipv6Addr, communities: &[Community]) -> (Key, Route) {

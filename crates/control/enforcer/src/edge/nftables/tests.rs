@@ -1,26 +1,35 @@
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
-use floodwall_model::{Action, Class, ClassSet, Manual, ManualMatch, Match, Protocol, Selector};
+use floodwall_model::{
+    Abilities, Action, Class, ClassSet, Filter, Manual, ManualMatch, Match, Protocol, Selector,
+};
+use floodwall_policy::{Fate, Guard};
 use floodwall_testkit::{Network, shell};
+use floodwall_wire::drops::order_mark;
 use socket2::{Domain, Socket, Type};
 
 use super::*;
-use crate::edge::specimens::{Dice, Packet, net};
+use crate::edge::specimens::{Dice, Packet, mixed_plan, net};
+use crate::wanted::Budget;
 
 fn dropping(protocols: &[Protocol]) -> Vec<Match> {
     protocols.iter().map(|it| Match { selector: Selector::whole(*it), action: Action::Drop }).collect()
 }
 
+fn chain(target: IpNet, staying: Vec<Match>, cells: &[IpNet]) -> Chain {
+    let main = source::Matches { staying, ending: Vec::new() };
+    Chain::filter(target, &Source { main, cells: cells.into(), ..Source::default() })
+}
+
 #[test]
 fn many_rules_need_no_sets() {
-    let Chain { rules, .. } =
-        Chain::filter(net("10.0.0.7/32"), &[], [dropping(&[Protocol::Icmp, Protocol::Other]), vec![]], &[]);
+    let Chain { rules, .. } = chain(net("10.0.0.7/32"), dropping(&[Protocol::Icmp, Protocol::Other]), &[]);
     assert!(rules.len() == 2 && rules.iter().all(|rule| !rule.contains('{')), "{rules:?}");
 }
 
 #[test]
 fn a_counter_that_is_set_back_to_a_saved_value_has_not_grown_by_that_value() {
-    let chain = Chain::filter(net("10.0.0.7/32"), &[], [dropping(&[Protocol::Udp]), vec![]], &[]);
+    let chain = chain(net("10.0.0.7/32"), dropping(&[Protocol::Udp]), &[]);
     let (mut table, name) = (Known::default(), chain.counters.first());
     let grown = [60_000, 66_000, 61_000, 63_000].map(|packets| {
         let counter = serde_json::json!({ "name": name, "packets": packets, "bytes": 0 });
@@ -81,7 +90,7 @@ async fn start() -> Nftables {
 }
 
 async fn install(edge: &mut Nftables, target: IpNet, matches: Vec<Match>, cells: &[IpNet]) {
-    let wanted = [(chain_name(target), Chain::filter(target, &[], [matches, vec![]], cells))].into();
+    let wanted = [(chain_name(target), chain(target, matches, cells))].into();
     edge.table.set(&wanted, &[], true).await.unwrap();
 }
 
@@ -143,7 +152,7 @@ async fn an_ending_order_counts_apart_only_what_no_match_that_stays_would_hit() 
     let (drop, limit) = (Action::Drop, Action::RateLimit { bps: 8000 });
     for (by_row, (staying, action), due) in [
         (drop, ("udp length 90", drop), [3, 2]),
-        (limit, ("udp length 90", limit), [5, 0]),
+        (limit, ("udp length 90", limit), [3, 2]),
         (limit, ("icmp", limit), [0, 5]),
         // A rate limit that is more lenient than the row answers no flood.
         (drop, ("udp length 90", limit), [0, 5]),
@@ -157,14 +166,14 @@ async fn an_ending_order_counts_apart_only_what_no_match_that_stays_would_hit() 
             manual: Some(manual.into()),
             ..Filter::dropping("r".into(), target)
         };
-        let chain = Chain::filter(target, &[], staying_and_ending(&filter), &[]);
+        let chain = Chain::filter(target, &Source::of(&filter, [].into_iter(), &[]));
         edge.table.set(&[(chain_name(target), chain)].into(), &[], true).await.unwrap();
         for length in [90, 90, 90, 1400, 1400] {
             send(Packet { length, ..Packet::to("10.0.0.7") }, false);
         }
         let mut counted = [0, 0];
         for it in edge.inspect().await.unwrap() {
-            counted[usize::from(it.scope.is_ending)] += it.dropped.packets;
+            counted[usize::from(it.scope.ending.is_some())] += it.dropped.packets;
         }
         assert_eq!(counted, due);
     }
@@ -178,4 +187,57 @@ async fn a_rate_limit_of_under_a_packet_a_second_still_lets_one_through() {
     install(&mut edge, target, vec![limit], &[]).await;
     (0..3).for_each(|_| send(Packet { length: 1400, ..Packet::to("10.0.0.7") }, false));
     assert_eq!(edge.inspect().await.unwrap().iter().map(|it| it.dropped.packets).sum::<u64>(), 2);
+}
+
+#[tokio::test]
+#[ignore = "needs root and nftables"]
+async fn the_kernel_drops_just_what_the_terms_of_any_nest_of_rules_do() {
+    let (mut edge, plan, mut dropped, mut reaching) = (start().await, mixed_plan(), 0, 0);
+    let guard = Guard::new(&plan);
+    for seed in 0..60 {
+        let dice = &mut Dice(seed);
+        let trusted =
+            Vec::from_iter(dice.pick(&[None, Some("192.0.2.130/32"), Some("192.0.2.0/25")]).map(net));
+        let filters = Filters::from_iter(dice.any_rules(&plan).into_iter().map(|it| (it.target, it.into())));
+        let terms =
+            Terms { trusted: &trusted, guard: &guard, budget: Budget { ordinary: 9, all: 9 }, prune: true };
+        edge.compile(&filters, terms);
+        edge.apply(terms).await.unwrap();
+        let all = filters
+            .values()
+            .flat_map(|it| floodwall_policy::terms(it, &guard, Abilities::NONE))
+            .collect_vec();
+        // These packets are far fewer than any rate limit lets through.
+        let (hit, spared): (Vec<_>, _) =
+            (0..400).map(|_| dice.any_packet_in_plan()).partition(|it| it.fate(&all, &trusted) == Fate::Drop);
+        for (due, packets) in [(hit.len() as u64, hit), (0, spared)] {
+            packets.into_iter().for_each(|packet| send(packet, false));
+            let counted: u64 = edge.inspect().await.unwrap().iter().map(|it| it.dropped.packets).sum();
+            assert_eq!(counted, due, "seed {seed}: {filters:#?}");
+            dropped += counted;
+        }
+        assert!(edge.lacks(&filters, terms).is_empty());
+        reaching += filters.values().filter(|it| it.reach().is_some()).count();
+    }
+    assert!(dropped > 500 && reaching > 20, "{dropped}, {reaching}");
+}
+
+#[tokio::test]
+#[ignore = "needs root and nftables"]
+async fn each_ending_order_has_a_counter_of_its_own() {
+    let (mut edge, target) = (start().await, net("10.0.0.7/32"));
+    let orders = ["udp length 90", "udp length 1400"].map(|it| it.parse::<Selector>().unwrap());
+    let matches =
+        orders.map(|it| ManualMatch { ending_from: Some(1), ..ManualMatch::new(it, None, 0) }).into();
+    let manual = Some(Manual { matches, ..Manual::default() }.into());
+    let filter = Filter { classes: ClassSet::NONE, manual, ..Filter::dropping("r".into(), target) };
+    let chain = Chain::filter(target, &Source::of(&filter, [].into_iter(), &[]));
+    edge.table.set(&[(chain_name(target), chain)].into(), &[], true).await.unwrap();
+    for length in [90, 90, 90, 1400, 1400] {
+        send(Packet { length, ..Packet::to("10.0.0.7") }, false);
+    }
+    let counted = BTreeMap::from_iter(
+        edge.inspect().await.unwrap().iter().map(|it| (it.scope.ending, it.dropped.packets)),
+    );
+    assert_eq!(counted, orders.map(|it| Some(order_mark(&filter, it))).into_iter().zip([3, 2]).collect());
 }

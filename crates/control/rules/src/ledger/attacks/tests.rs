@@ -64,6 +64,7 @@ impl Log {
             limit: ClassLimit { classes: ClassSet::ALL, limit: Limit { pps: 1, bps: 1 } },
             plan: 1,
             built_in: true,
+            stopped_by: None,
             span_end: self.now.plus_ms(-1000 * late_seconds),
             traffic: Vec::new(),
             matched: ClassSet::NONE,
@@ -187,6 +188,33 @@ fn an_alert_is_answered_while_a_wider_rule_drops_all_of_its_flood() {
     let told = log.ledger.events_after(0).filter(|event| event.rule.is_alert());
     let told = Vec::from_iter(told.map(|event| event.rule.dropped_by().is_some()));
     assert_eq!(told, [false, true, false, true, false]);
+}
+
+#[test]
+fn an_alert_is_answered_while_its_specimens_show_that_a_wider_rules_finer_match_stops_it() {
+    for why in [Unblocked::AlertOnly, Unblocked::Paused] {
+        let (mut log, port) = (Log::new(), "udp dst-port 7777".parse().unwrap());
+        let measures = vec![crate::Measure::Match { selector: port, action: Some(Action::Drop) }];
+        let block = Block::new(SUBNET.parse().unwrap(), ClassSet::NONE, None, "operator");
+        log.apply(&Command::Block(Block { measures, ..block }));
+        let other = "udp dst-port 19".parse().unwrap();
+        for (stopped_by, unanswered) in
+            [(vec![], 1), (vec![port], 0), (vec![port, other], 1), (vec![port], 0)]
+        {
+            let stopped_by =
+                (!stopped_by.is_empty()).then(|| Box::new((SUBNET.parse().unwrap(), stopped_by)));
+            let flood = Crossing { built_in: false, stopped_by, ..log.after(1).flood(Class::Udp, 0) };
+            assert!(log.ledger.alerts().len() == 0 || log.ledger.outgrows_answer(&flood));
+            log.ledger.carry_out(
+                &Decision::alert(&flood, why, log.plans.newest()),
+                log.now,
+                log.plans.newest(),
+            );
+            assert_eq!(log.ledger.unanswered(), unanswered);
+        }
+        log.after(1).withdraw(SUBNET);
+        assert_eq!(log.ledger.unanswered(), 1);
+    }
 }
 
 #[test]

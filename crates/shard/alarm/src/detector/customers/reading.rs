@@ -87,6 +87,7 @@ impl Detector {
             limit: customer.limits()[0],
             plan: self.plan.version,
             built_in: false,
+            stopped_by: None,
             span_end,
             traffic: Vec::new(),
             matched: ClassSet::NONE,

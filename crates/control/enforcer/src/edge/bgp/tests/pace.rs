@@ -76,7 +76,7 @@ impl Run {
     }
 
     fn is_settled(&self) -> bool {
-        self.speaker.held == self.bench.fit().1
+        self.speaker.held == self.bench.settled()
     }
 }
 

@@ -80,20 +80,6 @@ fn a_rate_limit_keeps_one_route_so_that_it_lets_its_rate_through_only_once() {
     assert_eq!(bench.fit().1.len(), 2);
 }
 
-#[test]
-#[should_panic(expected = "each route passes the whole rate")]
-fn known_issue_a_rate_limit_of_several_routes_lets_its_rate_through_only_once() {
-    let mut bench = Bench::new(3000);
-    bench.put(Filter {
-        action: Action::RateLimit { bps: 8000 },
-        ..filter(host(7), &[Class::Udp, Class::Icmp])
-    });
-    let udp = Packet::to("10.1.0.7");
-    let verdicts = [udp, Packet { protocol: Protocol::Icmp, ..udp }].map(|it| bench.router().verdict(it));
-    assert_eq!(verdicts, [Verdict::Allow(8000); 2], "either protocol alone is owed the whole rate");
-    assert_eq!(bench.fit().1.len(), 1, "each route passes the whole rate");
-}
-
 /// A block that no order can turn on a trusted host takes 32 routes, so 93 floods would fill this edge.
 #[test]
 fn with_no_room_a_trusted_source_costs_a_rule_one_route_which_is_announced_before_its_block_and_withdrawn_after()
