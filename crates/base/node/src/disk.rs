@@ -53,6 +53,9 @@ pub trait Storage: Send + Sync {
     fn peek_aside(&self, name: &str) -> Result<Box<dyn StorageBackend>, DatabaseError>;
     /// A new file with no name, which goes when it is dropped or the process ends. Blocks.
     fn temporary(&self) -> std::io::Result<Box<dyn StorageBackend>>;
+    /// Opens or creates a file that is never synced, so it outlasts its process and perhaps not its machine. Blocks.
+    fn unsynced(&self, name: &str) -> std::io::Result<Box<dyn StorageBackend>>;
+
     /// How much more the disk can take. Blocks.
     fn free_bytes(&self) -> u64;
     /// Runs `job` where it may block. Jobs may run in any order, and at the same time.
@@ -230,6 +233,16 @@ impl Disk {
             true => Err(std::io::ErrorKind::StorageFull.into()),
             false => work(storage.temporary()?),
         })
+    }
+
+    /// Starts work on a file that is never synced. See [`Storage::unsynced`].
+    pub fn with_unsynced<T: Send + 'static>(
+        &self,
+        name: String,
+        work: impl FnOnce(Box<dyn StorageBackend>) -> std::io::Result<T> + Send + 'static,
+    ) -> Offloaded<std::io::Result<T>> {
+        let storage = self.storage.clone();
+        self.offload(move || work(storage.unsynced(&name)?))
     }
 
     /// Starts work on the disk away from the node's event loop. It runs to its end whether or not the

@@ -138,6 +138,12 @@ impl Storage for Folder {
         Ok(Box::new(FileBackend::new(tempfile::tempfile_in(&self.path)?)))
     }
 
+    fn unsynced(&self, name: &str) -> io::Result<Box<dyn StorageBackend>> {
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(self.path.join(name))?;
+        Ok(Box::new(FileBackend::new(file)))
+    }
+
     fn free_bytes(&self) -> u64 {
         rustix::fs::fstatvfs(&self.handle).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
     }

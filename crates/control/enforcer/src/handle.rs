@@ -22,6 +22,7 @@ use tokio::sync::watch;
 
 use crate::edge::effect;
 use crate::installed::Installed;
+use crate::listed::Listed;
 use crate::metrics::Metrics;
 use crate::pollers::{MOST_POLLERS, Of, Poller, Source};
 
@@ -37,6 +38,7 @@ pub struct Handle {
     pub(crate) started_at: Instant,
     /// A simulated edge has been given the current set since the start.
     pub(crate) is_current: watch::Sender<bool>,
+    pub(crate) listed: Listed,
 }
 
 /// A filter that the edge holds.
@@ -51,16 +53,22 @@ pub struct InstalledFilter {
 impl Handle {
     /// What the edge drops now, by target.
     pub fn filters(&self) -> Vec<InstalledFilter> {
-        let installed = self.installed();
-        let filters = installed.entries.values().filter_map(|entry| {
-            let filter = effect(&installed.binding.settings, entry.carried.as_ref()?);
-            Some(InstalledFilter {
-                filter,
-                installed_at: entry.installed_at,
-                dropped: installed.counters.total(&entry.filter),
-            })
-        });
-        filters.collect()
+        in_effect(&self.installed())
+    }
+
+    /// The same, once a simulated edge is sure to have them after a kill.
+    async fn list(&self) -> Vec<InstalledFilter> {
+        let (filters, version, given) = {
+            let installed = self.installed();
+            let given = installed.entries.values().map(|it| (it.filter.clone(), it.installed_at));
+            let given = installed.binding.settings.device().is_none().then(|| given.collect::<Vec<_>>());
+            (in_effect(&installed), installed.version(), given)
+        };
+        // With neither a set nor a filter, it has heard nothing that it could forget.
+        if let Some(given) = given.filter(|it| version.is_some() || !it.is_empty()) {
+            self.listed.keep(version, given).await;
+        }
+        filters
     }
 
     /// Takes what filters have dropped since their last reports. Returns how many of the targets have one.
@@ -122,8 +130,8 @@ impl Handle {
             .with_state(self.clone())
     }
 
-    /// A simulated edge restarts from its disk, which may lack the last filters that it listed. It catches up before it
-    /// answers, if the controllers are in reach.
+    /// A simulated edge restarts from its disk, which after a power cut may lack the last filters that it listed. It catches up
+    /// before it answers, if the controllers are in reach.
     async fn catch_up(&self) {
         let is_simulated = self.installed().binding.settings.device().is_none();
         let mut is_current = self.is_current.subscribe();
@@ -137,6 +145,18 @@ impl Handle {
     pub(crate) fn installed(&self) -> MutexGuard<'_, Installed> {
         self.installed.lock().expect("a panic ends the process")
     }
+}
+
+fn in_effect(installed: &Installed) -> Vec<InstalledFilter> {
+    let filters = installed.entries.values().filter_map(|entry| {
+        let filter = effect(&installed.binding.settings, entry.carried.as_ref()?);
+        Some(InstalledFilter {
+            filter,
+            installed_at: entry.installed_at,
+            dropped: installed.counters.total(&entry.filter),
+        })
+    });
+    filters.collect()
 }
 
 #[derive(Serialize)]
@@ -154,7 +174,10 @@ struct FilterBody<'a> {
     /// A protocol that has signatures here is matched only by them.
     signatures: Vec<Class>,
     matches: Vec<JsonMatch>,
-    except: &'a [IpNet],
+    except: Vec<IpNet>,
+    /// The rows inside the target that only the orders with an action of their own apply to.
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    only_ordered: &'a [IpNet],
     /// The strictest of its matches'.
     action: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -165,7 +188,7 @@ struct FilterBody<'a> {
 
 async fn filters(State(handle): State<Handle>) -> Response {
     handle.catch_up().await;
-    let filters = handle.filters();
+    let filters = handle.list().await;
     let bodies = filters.iter().map(|InstalledFilter { filter, installed_at, dropped }| {
         let (action, rate_limit_bps) = match filter.actions()[0] {
             Action::Drop => ("drop", None),
@@ -178,7 +201,8 @@ async fn filters(State(handle): State<Handle>) -> Response {
             protocols: filter.touched().protocols().collect(),
             signatures: filter.touched().signatures().collect(),
             matches: filter.matches().map(JsonMatch::from).collect(),
-            except: &filter.except,
+            except: floodwall_policy::untouched(filter),
+            only_ordered: filter.reach().map_or(&[], |it| &it.prefixes),
             action,
             rate_limit_bps,
             installed_at: *installed_at,

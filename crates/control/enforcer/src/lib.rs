@@ -10,6 +10,7 @@ mod driver;
 mod edge;
 mod handle;
 mod installed;
+mod listed;
 mod meter;
 mod metrics;
 mod pollers;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::pollers::Roster;
 
-const FORMAT: u32 = 4;
+pub(crate) const FORMAT: u32 = 4;
 const SAVED: Table = TableDefinition::new("rules");
 /// As JSON.
 const BINDING: Table = TableDefinition::new("binding");

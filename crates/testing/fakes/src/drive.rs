@@ -68,9 +68,14 @@ impl DiskImage {
     }
 }
 
+/// The files that are never synced. The kernel keeps them when their process is killed.
+#[derive(Debug, Default)]
+pub(crate) struct Cache(BTreeMap<String, Arc<Mutex<Content>>>);
+
 #[derive(Debug, Default)]
 pub(crate) struct Drive {
     pub(crate) synced: DiskImage,
+    pub(crate) cache: Cache,
     /// Rises with each crash. A process from an earlier one can change nothing.
     pub(crate) boot: u64,
     pub(crate) full: bool,
@@ -103,13 +108,14 @@ impl Storage for Mount {
         builder.create_with_backend(File {
             mount: self.clone(),
             name: name.to_owned(),
-            content: content.into(),
+            content: Arc::new(content.into()),
         })
     }
 
     fn peek(&self, name: &str) -> Result<Box<dyn StorageBackend>, DatabaseError> {
         let content = self.drive.lock().unwrap().synced.0.get(name).cloned();
-        let content = content.ok_or(io::Error::from(io::ErrorKind::NotFound))?.into();
+        let content = content.ok_or(io::Error::from(io::ErrorKind::NotFound))?;
+        let content = Arc::new(content.into());
         Ok(Box::new(File { mount: self.clone(), name: name.to_owned(), content }))
     }
 
@@ -126,7 +132,12 @@ impl Storage for Mount {
     }
 
     fn temporary(&self) -> io::Result<Box<dyn StorageBackend>> {
-        Ok(Box::new(File { mount: self.clone(), name: "temporary".to_owned(), content: Mutex::default() }))
+        Ok(Box::new(File { mount: self.clone(), name: "temporary".to_owned(), content: Arc::default() }))
+    }
+
+    fn unsynced(&self, name: &str) -> io::Result<Box<dyn StorageBackend>> {
+        let content = self.drive.lock().unwrap().cache.0.entry(name.to_owned()).or_default().clone();
+        Ok(Box::new(File { mount: self.clone(), name: name.to_owned(), content }))
     }
 
     fn free_bytes(&self) -> u64 {
@@ -162,7 +173,7 @@ impl Mount {
 struct File {
     mount: Mount,
     name: String,
-    content: Mutex<Content>,
+    content: Arc<Mutex<Content>>,
 }
 
 impl File {

@@ -146,7 +146,7 @@ impl World {
         })
     }
 
-    /// Closes a node's connections and drops its unsynced writes. Its [`Env`] reaches nothing afterwards;
+    /// Closes a node's connections and drops its databases' unsynced writes. Its [`Env`] reaches nothing afterwards;
     /// ending the role's task is up to the caller. For a power cut that peers hear nothing of, isolate it first.
     pub fn crash(&self, name: &str) {
         self.drive(name, |drive| drive.boot += 1);
@@ -206,7 +206,7 @@ impl World {
     /// Crashes a node and replaces its disk's content. The default image wipes it.
     pub fn restore_disk(&self, name: &str, image: DiskImage) {
         self.crash(name);
-        self.drive(name, |drive| drive.synced = image);
+        self.drive(name, |drive| (drive.synced, drive.cache) = (image, Default::default()));
     }
 
     /// While a disk is full, every write to it fails.

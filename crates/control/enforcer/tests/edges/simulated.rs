@@ -70,9 +70,33 @@ async fn a_killed_enforcer_catches_up_before_it_lists_its_filters() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "after the restart")]
-async fn known_issue_a_simulated_edge_that_is_killed_with_every_controller_loses_its_newest_filters() {
+async fn a_simulated_edge_that_is_killed_with_every_controller_keeps_its_newest_filters() {
     a_new_filter_is_listed_through_a_kill(&CONTROLLERS).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_provisional_filter_that_was_listed_outlasts_a_kill_until_the_controllers_are_heard() {
+    let mut rig = holding(1, &[A]).await;
+    wait_ms(1500).await;
+    rig.push(1, 0, filter(B, &[]));
+    wait_ms(100).await;
+    assert_eq!(listed(&rig).await, [A, B]);
+    for _ in 0..2 {
+        rig.restart(|world| world.isolate(ENFORCER)).await;
+        assert_eq!(listed(&rig).await, [A, B]);
+    }
+    rig.world.heal();
+    until(vec![A.to_owned()], || rig.targets()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_that_is_older_than_the_saved_set_brings_no_filter_back() {
+    let mut rig = holding(1, &[A, B]).await;
+    assert_eq!(listed(&rig).await, [A, B]);
+    rig.install(2, &[filter(A, &[Class::Udp])]).await;
+    wait_ms(2500).await;
+    rig.restart(|world| world.isolate(ENFORCER)).await;
+    assert_eq!(listed(&rig).await, [A]);
 }
 
 #[tokio::test(start_paused = true)]
