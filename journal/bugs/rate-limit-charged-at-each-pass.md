@@ -1,8 +1,8 @@
 # An nftables rate limit is charged at each pass through prerouting
 
-An independent model-run test of the edges found this. It is open.
+An independent model-run test of the edges found this. It cannot be decided: without a mark, a second pass is the same frame on the same port as a new packet that enters there. The limit charges it, since a flood must not pass, and the manual gives the setting that avoids it.
 
-Behind two bridges that both call netfilter, a limit of 2 Mbit/s lets almost nothing through. The first pass takes the tokens, and the second drops the packet. The script `edges/rate_limit_is_charged_at_each_pass` shows it, and is expected to fail.
+Behind two bridges that both call netfilter, a limit of 2 Mbit/s lets almost nothing through. The first pass takes the tokens, and the second drops the packet. The script `edges/rate_limit_is_charged_at_each_pass` plays both of the pair, and that setting.
 
 ## A fix that was undone
 

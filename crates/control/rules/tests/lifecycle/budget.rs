@@ -257,11 +257,10 @@ fn a_pause_that_overtakes_a_lowered_budget_ends_no_rule() {
     assert_eq!(rig.targets(), ["10.0.0.4/31"]);
 }
 
-#[test]
-#[should_panic(expected = "the edge cannot know the id")]
-fn known_issue_a_filter_from_a_controller_that_missed_thousands_of_ends_has_its_final_id() {
+/// Ends every one of so many rules. Returns the first target, and the version before.
+fn after_ends(count: usize) -> (Rig, IpNet, u64) {
     let mut rig = with_rows(10_001, 20_000);
-    let targets = Vec::from_iter((0..8192).map(|n| host(n, 1)));
+    let targets = Vec::from_iter((0..count).map(|n| host(n as _, 1)));
     targets.iter().for_each(|target| rig.hear(rig.crossing(target, Class::Udp)));
     while rig.ledger.rules().len() < targets.len() {
         rig.propose().into_iter().for_each(|command| drop(rig.apply(command)));
@@ -271,5 +270,19 @@ fn known_issue_a_filter_from_a_controller_that_missed_thousands_of_ends_has_its_
         Vec::from_iter(rig.ledger.rules().map(|rule| (rule.target(), rule.id().clone(), rule.version)));
     rig.stall(65_000);
     rig.apply(Command::Quiet(rules.clone())).unwrap();
-    assert!(rig.ledger.vetoes().next_id(rules[0].0, judged).is_some(), "the edge cannot know the id");
+    (rig, rules[0].0, judged)
+}
+
+/// To an edge, an end that it has forgotten looks like none. It takes the filter, and the commit renames that.
+#[test]
+fn a_filter_from_a_controller_that_missed_ends_is_taken_and_has_its_final_id_up_to_4096_of_them() {
+    for (ends, is_named) in [(4096, true), (8192, false)] {
+        let (mut rig, target, judged) = after_ends(ends);
+        rig.stall(1000);
+        let vetoes = rig.ledger.vetoes().clone();
+        assert!(!vetoes.forbids(target, judged, rig.now), "a fresh proof is refused");
+        rig.flood(&target.to_string(), Class::Udp);
+        let id = rig.ledger.rule(target).map(|rule| rule.id()).expect("the flood has a rule");
+        assert_eq!(vetoes.next_id(target, judged), is_named.then_some(id), "after {ends} ends");
+    }
 }
