@@ -73,14 +73,6 @@ That trades a rare fault's harm for the same harm with no fault, so it was not k
 
 ## What remains
 
-- A host that begins or grows during the pauses is blocked at half of its limit, as in 0.6.0.
-- A drain at half of the speed between the pauses ends the debt, and steady hosts are blocked, as in 0.6.0. `exports/arrears_block_other_hosts` shows both.
-- The first samples of each turn are the ones believed. If hosts take strict turns, those can all be one host's, which blocks it in 9 of 300 runs where it has a fifth or half of the traffic.
-- An agent's only host is blocked in 28 of 300 runs, when its backlog takes over 2 s to leave.
-- If other hosts stay as fast as in their pulses, a flood still equals a drain. Twice a limit then takes 9.8 s.
-- After pulses at no more than twice the usual pace, 1.5 times a limit takes 50 s, with or without arrears. Each gap of 400 ms is a stop, and such an agent never counts as steady between them. So the 30 s are one stall, whose slack is 22 s when the flood begins and falls by a quarter of the time that passes. `routers/pulses_hide_a_lasting_flood` shows it.
-- Longer gaps are stops too. After 30 s of pulses with gaps of 1.6 s, twice a limit takes 21 s, and 18 s with no arrears.
+[Who speeds up](who-speeds-up.md) ended the false blocks of several hosts, and the late blocks at twice a limit. It lists what is left.
 
 After a minute the pauses are taken for the agent's rhythm, and the debt is forgotten. A longer memory would let pulses keep windows partial, and delay their host's floods, for as much longer.
-
-The three runs that fail have a complete window that is over 15% off. Their agents nearly keep up, so that hardly anything is owed when a pause begins.

@@ -56,7 +56,7 @@ Windows still spread such flows evenly, and so swing around the true rate.
 
 ## What remains
 
-The three readings do not cover all innocent traffic. An independent, model-run test sent each flow's packets in trains, about two to a cut of 5 s (`routers/thin_flows_in_pairs_block`). The inner packets then lie at the flow's ends, and every reading moves them towards the middle.
+The three readings do not cover all innocent traffic. An independent, model-run test sent each flow's packets in trains, about two to a cut of 5 s. The inner packets then lie at the flow's ends, and every reading moves them towards the middle.
 
 - Pairs from senders in turn are blocked at 0.85 times a limit. Caution had prevented that.
 - Trains of 11 make flows of 22 packets, which are not thin. They are blocked at 0.75 and 0.85 times, as they were with caution. So it is false that only flows of up to 20 packets heap up enough.

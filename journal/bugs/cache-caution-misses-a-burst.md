@@ -19,8 +19,8 @@ These are the script's floods behind 500 seeded caches, so 8,000 in all.
 
 **Cost.** None showed. On 2,000 seeds from 171,000,000, as many failed before as after in each of `uneven_steps` (12), `cache_steps` (1), `cache_burst` (1), `wandering_scans` (15) and `burst:ipfix` (3). None failed in `cancels`, `cache_nine_tenths`, or the IPFIX mixes of `three_quarters`, `nine_tenths` and `windows`.
 
-**Tests.** `a_cache_is_not_taken_for_ordered_while_its_flows_leave_out_of_order` and `routers/caution_costs_a_cache_no_flood`.
+**Tests.** `floods_that_first_put_a_cache_out_of_order_are_blocked` and `routers/caution_costs_a_cache_no_flood`.
 
 ## What remains
 
-The table's first column is of a cache that has had only single packets, which leave in order, until a flood brings flows that meet the active timeout. Some of those floods are missed behind 169 of the 500 caches, and nearly all of the missed ones last one second. The test draws its scans a little differently from the table's runs, and there later floods are also missed behind 3 of 600 caches, of which seed 99 is one. Neither was traced. The two tests `known_issue_floods_that_first_put` are expected to fail.
+The table's first column is of a cache that has had only single packets. [Uneven scans now show a cache](../small-exporter-model.md#what-was-carried-over-uneven-scans), which leaves 5 of 2,000 in place of 706.

@@ -15,4 +15,6 @@
 | A collector kept its rates if the router had announced all of them again since its silence. | It had missed a rate that was added in a cut, or the repeat was old and had waited on the path. Half a limit was blocked in 6 of 6 runs, and complete windows were four times too high in four. |
 | A rate on an empty disk kept its date if other collectors' rates had already differed while it held. | They also differ while one collector has not been told yet. After a change, its reversal and two outages, half a limit was blocked in 3 of 3 runs. |
 
-**Tests.** `a_rate_that_is_changed_back_is_new_to_a_collector_that_missed_it` fails with that fix. These are expected to fail: `known_issue_a_rate_is_no_newer_for_being_heard_on_an_empty_disk`, `exports/unchanged_rate_is_forgotten` and `exports/second_destination_voids_a_rate`.
+**Fix.** No rate is forgotten, and records get [the lower of two](../rival-rates.md).
+
+**Tests.** `exports/unchanged_rate_is_forgotten`, `exports/second_destination_voids_a_rate` and `two_samplers_equal_a_change_between_announcements_which_gets_the_lower_rate`.

@@ -6,7 +6,7 @@
 
 **Cause.** The pulses passed for pauses, and the flood for the backlog that the agent then owed.
 
-**Fix.** A queue speeds up all of its destinations. One that is [faster by itself](../arrears.md#a-host-that-is-faster-by-itself) is doubted for only 2 s. Floods after slow pulses, or beside other hosts that rise too, [are still late](../arrears.md#what-remains).
+**Fix.** A queue speeds up all of its destinations. One that is [faster by itself](../arrears.md#a-host-that-is-faster-by-itself) is doubted for only 2 s. Weak floods after slow pulses, and floods beside other hosts that rise too, [still wait](../who-speeds-up.md).
 
 **Cost.** A starved agent's only host is blocked again if its backlog takes over 2 s to leave, in 28 of 300 seeded runs. A host with up to 95% of the agent's traffic lost nothing.
 

@@ -8,4 +8,4 @@
 
 **Fix.** There is none. A [fourth reading](../thin-flows.md#a-fourth-reading-not-kept) missed floods that are owed a block, and one such flood [sends the same records](../thin-flows.md#trains-equal-a-flood).
 
-**Tests.** `known_issue_even_traffic_whose_flows_come_in_trains_is_not_blocked` and `routers/thin_flows_in_pairs_block`. `a_flood_that_rises_and_falls_is_blocked` and `a_burst_is_blocked_that_needs_the_thin_flows_beside_it` guard any further attempt.
+**Tests.** `flows_that_come_in_trains_equal_even_ones_which_are_blocked` holds that side. `a_flood_that_rises_and_falls_is_blocked` and `a_burst_is_blocked_that_needs_the_thin_flows_beside_it` guard any further attempt.

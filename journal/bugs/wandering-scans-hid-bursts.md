@@ -20,6 +20,6 @@ That left 16 of the 1,000 below. In those that were traced, a young cache's firs
 | steady caches with caution | 151 | 153 |
 | false blocks or wrong windows in IPFIX mixes, and steps beside a fault | 0 | 0 |
 
-The 7 that remain are a known issue, and were not traced.
+The 7 that remained were [later brought to 1 in 2,000](../small-exporter-model.md).
 
 **Tests.** `bursts_are_blocked_behind_a_cache_whose_scans_wander` and `routers/uneven_scans_hide_bursts`.
