@@ -25,6 +25,6 @@ with Cluster("customer,prefix,host_pps,subnet_pps,prefix_pps\nacme,10.1.0.0/16,1
     live, totals = rules[0]["live"], cluster.ask("controller-0", "/api/v1/attacks/" + rules[0]["id"])[1]
     totals = totals.get("attack", totals)["totals"]
     print(cluster.cli("attacks"), cluster.cli("rules"))
-    finish(totals["flood_seconds"] <= 22 and live["load"] < 1,
+    finish(19 <= totals["flood_seconds"] <= 22 and live["load"] < 1,
            f"30 s after 20 s of floods (12 M packets), the record has at least {totals['flood_seconds']} s and {totals['volume']['packets'] / 1e6:.1f} M packets, "
            f"from {totals['flood_from'] - rules[0]['detected_at'] // 1000} s, and the load is {live['load']} after {live['quiet_seconds']} quiet seconds")

@@ -58,7 +58,7 @@ impl Detector {
         let recent = |piece: &Piece| shares.push(piece.share);
         self.tree.own((target, row, Test::Chosen), reach(&second), recent, |_, share| past.push(*share));
         shares.append(&mut past);
-        if shares.is_empty() {
+        if shares.is_empty() && !self.has_unruled(target) {
             return Seen { is_steady: true, ..Seen::default() };
         }
         let (load, span) = busiest_span(&shares, target, row, &second);

@@ -98,3 +98,14 @@ fn a_floods_framing_is_what_its_samples_have_beyond_their_ip_packets() {
     assert_eq!((framing.link_bytes, framing.segment_bytes), (18, Some(600)));
     assert_eq!(shard.detector.framing(target, Udp.into()), None);
 }
+
+#[test]
+fn a_covers_busiest_host_is_one_whose_flood_it_stands_for_though_it_has_no_other_traffic() {
+    let (mut shard, cover) = (shard(), "10.1.2.0/25".parse().unwrap());
+    shard.commits = false;
+    shard.set_rule(cover, Some(Udp.into()));
+    shard.send(&hosts("10.1.2.2/31"), Udp, 600, 0..8000);
+    shard.play_until(8000);
+    let busiest = shard.detector.reading(cover, START.epoch() + 5).busiest;
+    assert!(matches!(&busiest[..], [(_, host)] if is_about(host[0].1.packets as f64, 3e5)), "{busiest:?}");
+}
