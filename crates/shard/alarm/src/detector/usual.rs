@@ -6,6 +6,9 @@
 //! - One that was not blocked may be over a limit.
 //! - One that came and went under the limit is busier than the periods around it.
 //! - One that is still under the limit, or has crept over it, is in the newest periods. So only the older half counts.
+//!
+//! A service may be newer than that half. It cannot be told from a flood under the limit, until a flood rises on top of it. Then
+//! the last *plateau* before that rise counts in place of the older half.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +23,11 @@ const BUSIER: f32 = 1.5;
 /// after so many standard deviations have been taken off.
 const DEVIATIONS: f32 = 2.0;
 
+/// A plateau has at least so many periods, and more until it has so many samples.
+const PLATEAU: (usize, f32) = (4, 200.0);
+/// Its newer half is over its older one by no more than so many standard deviations.
+const FLAT: f32 = 0.5;
+
 /// By collector.
 #[derive(Clone, Default)]
 pub(super) struct Profiles(BTreeMap<CollectorId, Profile>);
@@ -30,6 +38,7 @@ struct Whole {
     /// In amounts a second.
     portions: Vec<(CollectorId, Portion)>,
     samples: f32,
+    load: f32,
 }
 
 impl Whole {
@@ -38,8 +47,57 @@ impl Whole {
         (1.0 - DEVIATIONS / self.samples.sqrt()).max(0.0)
     }
 
+    fn is_over(&self) -> bool {
+        self.sure() * self.load >= 1.0
+    }
+
     fn amount(&self, unit: usize) -> f32 {
         self.portions.iter().map(|(_, it)| it.amounts[unit]).sum()
+    }
+}
+
+/// All periods, by their numbers.
+struct Wholes {
+    with_traffic: BTreeMap<i64, Whole>,
+    empty: Whole,
+}
+
+impl Wholes {
+    fn new(mut with_traffic: BTreeMap<i64, Whole>, limits: &[ClassLimit]) -> Self {
+        with_traffic.values_mut().for_each(|it| it.load = load(it.portions.iter().map(|(_, it)| it), limits));
+        Self { with_traffic, empty: Whole::default() }
+    }
+
+    fn get(&self, number: i64) -> &Whole {
+        self.with_traffic.get(&number).unwrap_or(&self.empty)
+    }
+
+    /// Those of some periods that are not plainly busier than their median.
+    fn unless_busier(&self, periods: &[i64]) -> BTreeSet<i64> {
+        let medians = [0, 1].map(|unit| {
+            let mut amounts = periods.iter().map(|it| self.get(*it).amount(unit)).sorted_by(f32::total_cmp);
+            amounts.nth(periods.len().saturating_sub(1) / 2).unwrap_or(0.0)
+        });
+        let is_busier = |it: &Whole| (0..2).any(|unit| it.sure() * it.amount(unit) > BUSIER * medians[unit]);
+        periods.iter().copied().filter(|it| !is_busier(self.get(*it))).collect()
+    }
+
+    /// The last run of some periods in which the traffic was not rising.
+    fn plateau<'a>(&self, periods: &'a [i64]) -> Option<&'a [i64]> {
+        // Over the periods before each: the samples, the load, and its variance.
+        let mut sums = vec![[0.0; 3]];
+        for Whole { samples, load, .. } in periods.iter().map(|it| self.get(*it)) {
+            let (before, own) = (sums[sums.len() - 1], [*samples, *load, load * load / samples.max(1.0)]);
+            sums.push([0, 1, 2].map(|part| before[part] + own[part]));
+        }
+        let sum = |part: usize, start: usize, end: usize| sums[end][part] - sums[start][part];
+        (PLATEAU.0..=periods.len()).rev().find_map(|end| {
+            let half = (PLATEAU.0 / 2..end / 2).find(|half| sum(0, end - 2 * half, end) >= PLATEAU.1);
+            let half = half.unwrap_or(end / 2);
+            let (start, middle) = (end - 2 * half, end - half);
+            let rise = sum(1, middle, end) - sum(1, start, middle);
+            (rise <= FLAT * sum(2, start, end).sqrt()).then(|| &periods[start..end])
+        })
     }
 }
 
@@ -74,42 +132,39 @@ impl Profiles {
     }
 
     /// The usual traffic among the specimens that `counts` picks, in amounts a second. `None` if no calm time is known.
+    /// `is_flooded` says that a flood has been proved, which may be too new for the periods to show.
     pub(super) fn usual(
         &self,
-        limits: &[ClassLimit],
+        (limits, is_flooded): (&[ClassLimit], bool),
         counts: impl Fn(CollectorId, &Sampled) -> bool,
     ) -> Option<Vec<Portion>> {
-        let (wholes, empty) = (self.wholes(counts), Whole::default());
-        let whole = |number: &i64| wholes.get(number).unwrap_or(&empty);
-        let is_over = |it: &Whole| it.sure() * load(it.portions.iter().map(|(_, it)| it), limits) >= 1.0;
-        let over =
-            BTreeSet::from_iter(wholes.iter().filter(|(_, it)| is_over(it)).map(|(number, _)| *number));
+        let wholes = Wholes::new(self.wholes(counts), limits);
+        let calm_of = |profile: &Profile| {
+            let each = [profile.known & !profile.ruled, profile.known].into_iter();
+            let calm =
+                |periods| numbers(profile, periods).filter(|it| !wholes.get(*it).is_over()).collect_vec();
+            each.map(calm).find(|it| !it.is_empty())
+        };
+        let calm = Vec::from_iter(self.0.iter().filter_map(|(id, it)| Some((*id, calm_of(it)?))));
+        let all = calm.iter().flat_map(|(_, own)| own).copied().sorted_unstable().dedup().collect_vec();
+        let newest = self.0.values().filter_map(|it| numbers(it, it.known).last()).max()?;
+        let is_flooded = is_flooded || wholes.get(newest).is_over();
+        let plateau = wholes.unless_busier(wholes.plateau(&all).filter(|_| is_flooded).unwrap_or_default());
         // A collector that has lost its past has an older half of its own.
-        let older_half = |profile: &Profile| {
-            let mut calm = [profile.known & !profile.ruled, profile.known]
-                .into_iter()
-                .map(|periods| numbers(profile, periods).filter(|it| !over.contains(it)).collect_vec())
-                .find(|calm| !calm.is_empty())?;
-            calm.truncate(calm.len().div_ceil(2));
-            Some(calm)
-        };
-        let halves = Vec::from_iter(self.0.iter().filter_map(|(id, it)| Some((*id, older_half(it)?))));
-        let all = Vec::from_iter(halves.iter().flat_map(|(_, half)| half).copied().sorted_unstable().dedup());
-        let median = |unit| {
-            let amounts = all.iter().map(|it| whole(it).amount(unit)).sorted_by(f32::total_cmp);
-            amounts.into_iter().nth(all.len().checked_sub(1)? / 2)
-        };
-        let medians = [median(0)?, median(1)?];
-        let is_busier = |it: &Whole| (0..2).any(|unit| it.sure() * it.amount(unit) > BUSIER * medians[unit]);
-        let busier = BTreeSet::from_iter(all.iter().filter(|it| is_busier(whole(it))));
+        let half = |own: &[i64]| own[..own.len().div_ceil(2)].to_vec();
+        let halves = calm.iter().flat_map(|(_, own)| half(own)).sorted_unstable().dedup().collect_vec();
+        let steady = wholes.unless_busier(&halves);
 
         let mut usual = Vec::new();
-        for (collector, mut half) in halves {
-            half.retain(|it| !busier.contains(it));
-            let own = half.iter().flat_map(|it| &whole(it).portions).filter(|(id, _)| *id == collector);
-            usual.extend(own.map(|(_, it)| it.times((half.len() as f32).recip())));
+        for (collector, own) in &calm {
+            let old = half(own).into_iter().filter(|it| steady.contains(it)).collect_vec();
+            let new = own.iter().copied().filter(|it| plateau.contains(it)).collect_vec();
+            let periods = if new.is_empty() { old } else { new };
+            let portions =
+                periods.iter().flat_map(|it| &wholes.get(*it).portions).filter(|(id, _)| id == collector);
+            usual.extend(portions.map(|(_, it)| it.times((periods.len() as f32).recip())));
         }
-        Some(usual).filter(|it| load(it.iter(), limits) < 1.0)
+        Some(usual).filter(|it| !calm.is_empty() && load(it.iter(), limits) < 1.0)
     }
 
     /// By their numbers, the periods that have traffic.

@@ -32,6 +32,7 @@ struct Entry {
     /// How many ordinary specimens it is as heavy as. It is that much likelier to be kept.
     size: f32,
     host: IpAddr,
+    /// It says whether any rule hit it.
     tag: Tag,
     /// How many periods ago it arrived.
     age: u8,
@@ -147,7 +148,7 @@ impl Profile {
 
     #[inline(never)]
     pub(super) fn add(&mut self, Sampled { portion, host, source, tag }: Sampled, size: f32) {
-        let mut entry = Entry { portion, source, size, host, tag: tag.marked(false, false), age: 0 };
+        let mut entry = Entry { portion, source, size, host, tag, age: 0 };
         entry.survives(self.open.share, &mut 1.0);
         self.open.entries.push(entry);
         while self.open.entries.len() >= 2 * self.most_in_period() {
@@ -223,7 +224,7 @@ impl Profile {
         }
     }
 
-    /// About `most` specimens of a target's hosts that `is_own` picks, less those which had rules of their own at the time.
+    /// About `most` specimens of a target's hosts that `is_own` picks, less those which narrower rules hit.
     pub(super) fn describe(
         &self,
         target: IpNet,
@@ -236,7 +237,8 @@ impl Profile {
         let (share, ruled) = ((MOST_READ as f32 / inside.len() as f32).min(1.0), self.ruled_around(target));
         let read =
             inside.iter().copied().filter_map(|mut it| it.survives(share, &mut random.f32()).then_some(it));
-        let was_ruled = |it: &Entry| (self.ruled_around(it.host.into()) & !ruled) >> it.age & 1 == 1;
+        let was_ruled =
+            |it: &Entry| it.tag.is_hit() && (self.ruled_around(it.host.into()) & !ruled) >> it.age & 1 == 1;
         let mut own = read.filter(|it| is_own(it.host) && !was_ruled(it)).collect_vec();
         own.sort_by_key(|it| it.age);
         let most = (most / (self.known.count_ones() as usize).max(1)).max(1);
