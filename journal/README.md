@@ -36,12 +36,18 @@ the sketch. The files follow the data's path.
 - [Caution for a step that no header has shown](unshown-steps.md)
 - [Flows of a few packets](thin-flows.md)
 - [The last survey of exporters, and the pairs that lacked a twin](last-survey.md)
+- [A backlog speeds up every host, and a flood's end stops only one](who-speeds-up.md)
+- [A smaller model of clocks and agents, and what was taken from it](small-exporter-model.md)
+- [Sampling rates that may have been replaced](rival-rates.md)
+- [Three habits of real networks](ordinary-export.md)
 - [True time between nodes](true-time.md)
 - [Counting a router once when it exports to two collectors](dual-export.md)
 - [Exports that are copies only in part](unequal-copies.md)
 - [Flows that all end far behind their headers](flows-far-behind.md)
 - [Declared routers, and the copies that no record shows](declared-routers.md)
 - [Copies of an export under faults](copies-under-faults.md)
+- [Copies or parts, as a lasting fact](lasting-kinships.md)
+- [Sequence numbers behind a load balancer](balanced-numbers.md)
 - [The collector's cost for each record](counting.md)
 - [Receiving, and a collector on several cores](receive-path.md)
 - [The time between deltas, and the number of shards](delta-interval.md)
@@ -49,6 +55,7 @@ the sketch. The files follow the data's path.
 - [The transport between nodes](transport.md)
 - [Judging two million hosts over a sliding second](detection.md)
 - [The test of chance](chance.md)
+- [Lasting does not make traffic a flood](lasting-traffic.md)
 - [The alarm lane](alarm-lane.md)
 - [Counting signs by the time of their traffic](signs-by-time.md)
 - [Choosing the protocols of a mixed flood](mixed-floods.md)
@@ -75,9 +82,11 @@ the sketch. The files follow the data's path.
 - [Decisions in the log, and filters that do not lapse](decisions.md)
 - [One write to the edges for each flood](fan-out.md)
 - [A controller that comes back](rejoining.md)
+- [A snapshot travels in pieces](snapshot-pieces.md)
 - [Revoking a machine's keys](revocation.md)
 - [Replacing owners, and keeping limits](sync.md)
 - [Planned work](drains.md)
+- [One record of who hears each router](who-hears-each-router.md)
 - [A carrier's routine, checked by the manual](routine-checked.md)
 - [A restore is declared](restore.md)
 - [Following the manual through restores, new keys and upgrades](following-the-manual.md)
@@ -87,7 +96,10 @@ the sketch. The files follow the data's path.
 - [The account against known floods](account-checked.md)
 - [Figures of different spans, and seconds that only seem whole](whole-seconds.md)
 - [Two ends for every figure, and a look that lets nothing through](two-ends.md)
+- [A kernel's counter has two ends](kernel-counters.md)
+- [Floods inside a wide rule](floods-inside-wide-rules.md)
 - [A customer's token sees only what has been opened to it](customers-tokens.md)
+- [Customers have ids](customer-ids.md)
 - [Every kind of token is checked in one way](checking-tokens.md)
 - [When the rule budget is short](rule-budget.md)
 - [Reconciling real edges](edges.md)
@@ -99,13 +111,18 @@ the sketch. The files follow the data's path.
 - [Giving up a match](giving-up-a-match.md)
 - [Sparing the usual traffic](sparing-the-usual.md)
 - [Judging a filter by its matches](judging-matches.md)
+- [Stopping what a flow record hides](what-a-record-hides.md)
 - [What `installed` means, and moving an edge](installed.md)
+- [What a rule does to a packet](terms.md)
+- [Blocks that never reach the edge](blocks-that-never-arrive.md)
 - [Filter, divert, blackhole](escalation.md)
 - [A step up needs a proof](proved-steps.md)
+- [Readings say what is sure](what-is-sure.md)
 - [What careful blocks cost the main job](feature-cost.md)
 - [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
 - [Reading the customer file](customer-file.md)
 - [One source of configuration](plans.md)
+- [A plan is dated after its commit](dating-plans.md)
 - [One prefix must not be one thread](placement.md)
 - [Limits that can be learned](learning-limits.md)
 - [A preview and a suggestion that say only what is known](preview.md)
@@ -113,11 +130,14 @@ the sketch. The files follow the data's path.
 - [Vetoes and assents](vetoes.md)
 - [Controllers in a storm of rules](storms.md)
 - [Hooks: where delivery is remembered](hooks.md)
+- [The gravest page goes first](paging-order.md)
 - [Feeding fifty dashboards](dashboard.md)
 - [Unknown is not zero](screens.md)
+- [A change meets the state that its review showed](reviews.md)
 - [A lasting record of each attack](attack-records.md)
 - [An attack has a head in the log, and its record is the saved account](attack-heads.md)
 - [Whom to call: describing a flood from its specimens](whom-to-call.md)
+- [A description is of the flood](describing-the-flood.md)
 - [Incidents, and a hold for each row](incidents.md)
 - [A report over a period](period-report.md)
 - [A month in a second](a-month.md)
@@ -148,6 +168,7 @@ the sketch. The files follow the data's path.
 - [A change is made once, and in its turn](changes-once.md)
 - [One converter for what earlier releases stored](converter.md)
 - [A new maintainer's review](review.md)
+- [A quicker CI](quicker-ci.md)
 - [Measurements of 0.3.0](measured-0.3.0.md)
 - [Measurements of 0.4.0](performance-0.4.0.md)
 - [A manual by tasks](manual.md)

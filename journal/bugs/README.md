@@ -1,6 +1,6 @@
 # Bugs, by kind
 
-Each file says how one bug was found, how it showed, its cause, its fix and its test. Many of those fixes were later replaced by a design that removes the whole kind.
+Each file says how one bug was found, how it showed, its cause, its fix and its test. Many of those fixes were later replaced by a design that removes the whole kind. [Those that are still open](still-open.md) have a list of their own.
 
 ## Routers' clocks and flow caches
 
@@ -583,6 +583,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Replacing disks in turn lost seconds of attack records](refills-lost-a-records-incomplete-seconds.md)
 - [Wrong clocks deleted every attack record](wrong-clocks-delete-attack-records.md)
 - [A controller with a full disk recorded no attacks, and nothing said so](full-disk-raised-no-alert-on-records.md)
+- [Deleting attack records did not restart their recording](deleted-records-made-no-room.md)
 
 ## Restores and upgrades
 
@@ -723,6 +724,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A list with both `Tenant` and `Customer` renamed every customer](tenant-beside-customer.md)
 - [A row came back from its comment under other columns](comment-outlived-its-column.md)
 - [An unquoted comma in a list gave prefixes to the wrong customer](list-had-a-cell-too-many.md)
+- [A prefix that flapped in a list lost its filter](sync-ended-a-rule.md)
 
 ## Keys, tokens and bundles
 

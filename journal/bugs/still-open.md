@@ -1,0 +1,65 @@
+# Bugs that are still open
+
+This is the README's list, in full. A `known_issue_` name is the start of a Rust test's name, which `cargo nextest run --workspace NAME` runs. It asserts the right behaviour and is expected to fail. A path is a script in [regressions/](../../regressions/README.md), and `regressions/run PROGRAM --known` runs those that have no note beside them.
+
+## Wrong answers and floods that pass
+
+| what goes wrong, and when | test |
+| --- | --- |
+| An sFlow agent that is paused again and again, but [nearly keeps up](../small-exporter-model.md), can leave a complete window over 15% off (3 of 2,000 runs). | `known_issue_an_agent_that_nearly_keeps_up` |
+| An IPFIX cache with uneven scans, whose first six were even by chance, can [hide its first short floods](../small-exporter-model.md) (5 of 2,000 caches). | `known_issue_floods_are_blocked_behind_a_cache_that_began` |
+| Behind an sFlow agent that holds samples for 250 ms, a flood of two seconds can be [missed](../small-exporter-model.md) just after its traffic has fallen to a thirtieth (8 of 1,000 runs). | `known_issue_an_agents_next_flood` |
+
+## Storms and overload
+
+| what goes wrong, and when | test |
+| --- | --- |
+| Replicas that are held to half of their processor time [block up to 8 s after a flood begins](../../docs/performance.md#overload), and 11 s on a busy machine, once a carpet has begun. In [two of five runs](../cost-of-the-fixes.md#the-release), 1 and 10 of 204 floods took over 3 s. A short flood can then be missed, and a blocked one that changes can pass for over 3 s. | `known_issue_a_rationed_replica_judges` |
+| When the whole carrier and its simulated routers get only about 24 cores, blocks take up to 26 s, and [one run missed 161 floods](../whole-carrier.md#the-benchmarks-own-faults). Another [missed 383](../fingerprints.md). | `floodwall bench --preset carrier` |
+| In a storm on 50,000 IPv6 hosts, on a machine that was busy with other work, [another customer's flood went unblocked for 15 s](../final-check-0.6.0.md#the-final-runs), until the run ended, and others took up to 14 s. After 10 s, 6,321 victims had neither a filter nor an alert. A collector that cannot keep up with a surge there has also missed a flood of 2.7 s. [Neither happened on an idle machine](../dossiers.md#measurements). | [the checker's](../../checker/README.md) `storm-v6 --seed 60602` and `surges --seed 60101` |
+| In a storm on 100,000 victims, the benchmark [confirms a rule for only about half](../dossiers.md#a-storm-on-100000-victims), and counts 26 of 100 other floods as missed. Its own slow listings may be the cause. | `floodwall bench --preset storm --storm 100000` |
+| When 20,000 floods begin at once and the replicas are far short of processor time, floods are [missed](../more-failures.md#overload). With 0.35 of a core each, one run missed half of the victims and 60 of 150 other customers' floods. | `floodwall bench --preset crowd` |
+| When the whole carrier and its simulated routers share 32 cores, the 99th percentile of time to block is [up to 1.1 s](../../docs/performance.md#one-machine), and collectors that are short of time can leave windows partial. | `floodwall bench --preset carrier` |
+| With dual export, the 99th percentile of time to block is [160 to 300 ms longer](../../docs/performance.md#overload) when a collector dies. | `floodwall bench` with the loads listed there |
+| When 20,000 floods begin within a second on one shard, other customers' floods [take up to 1.3 s](../../docs/performance.md#overload). If the machine is short of processors too, they take 4.5 s or more, and the victims up to 34 s. Of 50,000 victims, a few take up to 3.6 s. In [quick builds on one idle machine](../cost-of-the-fixes.md#the-whole-crowd), 7 to 27% of 20,000 victims took over 3 s, and other floods up to 1.4 s. | `known_issue_a_slow_replica_proves` |
+| Replicas with half the processor time that they need refuse breakdowns and history, and may end rules and save minutes late. | `known_issue_a_rationed_replica_drafts` |
+| Collectors with half the processor time that they need block a rare flood [after up to 3.9 s](../rations.md#collectors) (2 floods in 15 runs). In a surge, a collector with about half a core [took up to 8 s](../surges.md). | `known_issue_between_holes` |
+| A few windows [stay partial after a surge](../dossiers.md#measurements), with "deltas are missing", even on an idle machine. On a busy one, [storms](../final-check-0.6.0.md#the-final-runs) have made collectors give up 25 windows' counts, delayed detection past a second, and caused 503s. | [the checker's](../../checker/README.md) `surges --seed 60101`, and `storm-v4`, `thousand-floods` and `chance` with `--seed 60602` |
+| On a machine with several times as much work as cores, [blocks, listings and ends come late](../final-check-0.7.0.md), and windows are partial or refused. A storm there left 1,692 of 50,000 IPv4 victims unfiltered after 25 s, and odd routers delayed other floods past 3 s. | [the checker's](../../checker/README.md) scenarios with `--seed 60602`, and `stress/odd_routers_stall_a_shard`, on such a machine |
+
+## Late or refused answers
+
+| what goes wrong, and when | test |
+| --- | --- |
+| In about one disturbed mix in eleven, windows stay partial for longer than the disturbance, by up to 25 s where a clock step meets a delay. | `known_issue_windows_around_a_disturbance` |
+| A window can be partial for an sFlow agent's stall though the agent is undisturbed then. It is rare, and its cause has not been traced. | `known_issue_a_steady_agents_window` |
+| In a new router's first seconds, a flood that needs both its share and an older router's is blocked up to 5.5 s after the new one began, if that one's clock is ahead by up to 5 s, unless both routers' `exports` are declared. That is 1.5 s after the two have stopped looking like copies, where the clock is 4 s ahead. | `detect/new_router_hides_floods`, `known_issue_a_shared_flood_is_blocked` |
+| A lasting flood is blocked up to 8 s late in 8 of 2,000 disturbed sFlow and IPFIX mixes, after a router stalls or its clock steps. The longest delays are behind an sFlow agent that does both. | `known_issue_a_lasting_flood_is_blocked`, `known_issue_a_flood_is_detected_in_time` |
+| A restarted controller can take [10 to 30 s to return](../final-check-0.7.0.md#long-runs) once there are thousands of attack records, and up to two minutes on an overloaded machine. | [the checker's](../../checker/README.md) `soak --seed 60601 --seconds 1800` |
+| An election [takes 12 s or more](../vetoes.md#slow-elections) when disks take a second to sync, and up to 16 s among five controllers with round trips of 400 ms. Blocks do not wait for it. | `known_issue_an_election` |
+| While one of three machines is drained and stopped, another that reboots [cannot prove that its disk is current](../changes-once.md#pledges-which-were-undone). Floods are still filtered, but changes and alerts wait for the drained machine. | `ops/rebooted_machine_never_rejoins` |
+| Over links of 10 Mbit/s, a reload of 400,000 rows once held up commits for about 20 s, and `reload` failed although the plan took effect. Blocks were not delayed. | `known_issue_a_large_reload` |
+| Behind pmacct's steady IPFIX, a flood can be blocked up to 2.3 s after the records that prove it, when a few scans have [no flow that has only just ended](../unknown-queues.md#two-reports-about-pmacct) (2 of 41 floods took over a second). | `known_issue_a_flood_is_blocked_at_once` |
+| At a worth of 20, a flood's first matches can leave its target at the limit for over 2 s, if its samples understate that ([1 of 240 floods](../matches-that-leak.md#the-rules-in-use)). | `known_issue_a_leak_whose_samples` |
+| Just after all collectors restart, a randomly sampled flood of several protocols can take over 3 s to stop ([155 of 7,000 at a worth of 20, and 5 of 6,000 at 100](../choosing-a-rule.md#the-faults-that-remained)). | `known_issue_a_randomly_sampled_mixed` |
+| With dual export, a subnet's rule can [start its hold again](../final-seeds-0.6.0.md#a-subnets-rule-outlasts-a-cut) at a handover, and so end late, while a blocked host inside it is still flooded. | `history/handover_restarts_subnets_count` |
+| While one of five controllers is down, another that restarts on a copy of its disk from before a shard was added [refuses saved minutes for about 6 s](../final-seeds-0.6.0.md#a-controller-on-an-old-disk-refuses-a-saved-minute). | `known_issue_a_controller_on_an_old_disk` |
+| After a shard's replicas all restart, the unsaved windows of a quiet router [can be refused](resent-copies-are-judged-anew.md#what-remains) if it has an undeclared, filtered copy from another address. | `known_issue_a_filtered_copys_windows` |
+| With dual export, after an orderly restart of every node, [a complete window of the last minute can be refused](window-refused-after-an-orderly-restart.md) for a handover that never was (8 of 48 runs on an overloaded machine). | `exports/restart_doubles_complete_windows`, in some runs |
+| A window can [stay open for over 4 s](../final-seeds-0.6.0.md#a-window-waits-for-a-collector-that-died-twice) (4.7 s was seen) when a collector restarts and dies again within seconds. | `known_issue_a_window_settles_in_time` |
+| With dual export, undisturbed windows can be [partial for a handover](../final-check-0.7.0.md#long-runs) (16 in one soak). It has not been traced. | [the checker's](../../checker/README.md) `soak --seed 60601 --seconds 1800` |
+| After faults, a window can be refused as unknown, omit a silent router while it is open, or stay partial. These are [rare and untraced](../more-failures.md#the-simulator). | simulator seeds 1000520296, 2000520070 and 1000521055 |
+| Behind a steady IPFIX cache that pauses for over 300 ms, a flood at 1.1 times its limit [can take 4.3 s](../../docs/flow-export.md#caution) to block, and one at 1.25 times 1.7 s. Such caution, against a step that no header has shown, falls on 20 of 150 seeded caches of all kinds. | `known_issue_a_steady_ipfix_caches` |
+| After an sFlow agent's stop whose backlog is lost, [slack and caution](../../docs/flow-export.md#slack) can delay a weak flood by more than the stop's length. After 3 s, 1.1 times a limit was 8.3 s overdue, and twice a limit was on time. | `known_issue_a_lasting_flood_after_a_stop` |
+| If every node restarts just after a collector was retired, [its counts of the unsaved minute are gone](retired-collector-takes-its-unsaved-counts.md) (2 of 2 runs). Its windows are refused, and the minute is partial. | `ops/retired_collector_takes_its_unsaved_counts` |
+| After a power cut everywhere, [commits wait](../../docs/failures.md#when-commits-wait) for a missing controller. After all of a shard's replicas restart, the windows of saved minutes are gone early. | none |
+| With several edges, usual traffic of over half a limit can [hold a rate limit](../../docs/rule-ends.md#what-counts) until it is withdrawn. | `known_issue_usual_traffic_under_a_rate_limit` |
+| Under frequent faults, [few attack records have upper ends](few-records-had-upper-ends.md#what-remains) (37 of 3,063 in one soak). One restart of an nftables enforcer takes them from an open record, though the kernel kept its counters (3 of 3 runs). | `edges/enforcers_restart_takes_the_upper_ends` |
+| The carrier's load with flow caches has not been measured on this version. | none |
+| At a FlowSpec edge, a drop that leaves trusted sources out has all of its routes withdrawn at once when it ends or changes. In a router that installs 250 routes a second, a block that comes just afterwards [waits 130 ms for each such drop](../safe-routes.md#the-pace-of-cuts), or 10 s if 80 end together. | `known_issue_a_block_does_not_wait_for_the_withdrawals` |
+| Under faults, a rule can [end late](late-ends-in-four-seeds.md) (4 of about 2,200 seeds). It may wait for a silent router whose traffic began just after the flood, be held by a wider rule's drops at a silent router, or start its hold again at a handover. Rules in a wide row ended late in one of two runs, for reasons that have not been traced. | `known_issue_a_besieged`, `known_issue_a_rule_among_moved_rows`, and [the checker's](../../checker/README.md) `wide-row --seed 60602` |
+| An unrelated silent router [holds a total's rules](../../docs/more-limits.md#a-customers-total) for ten minutes. | `known_issue_a_silent_router_that_carried_none` |
+| A flow cache that carries none of a flood [holds its rule for one more timeout](usual-long-flows-hold-a-rule.md) if it has the target's usual traffic of the flood's kind in long flows (12 of 12 rules). Any flow cache does so to a total's rules. Meanwhile the rule shows no quiet seconds, and names a healthy collector as the reason. | `rules/usual_udp_in_a_cache_holds_a_rule` |
+| Once files from before a key rotation have been forced, as in a restore, `plan diff` always shows a change and [`plan go-live` is refused](go-live-refused-after-older-keys.md), so blocking that was turned off stays off (2 of 2 runs). | `ops/go_live_refused_after_older_key_numbers` |
+| If the customer file is mended for an upgrade from 0.4.0 with no change to its meaning, `plan alert-only` and `customer set` [fail on the old text](mend-not-taken-after-040.md) until a `reload` (2 of 2 runs). | `ops/mend_is_not_taken_after_an_upgrade_from_040` |
+| Under faults, an order can be [listed for seconds after its end](../final-check-0.7.0.md#the-second-check) (61 listings in one soak). | `regressions/soak/load.py --seed 70701 --seconds 1800 --faults rough` |
