@@ -40,7 +40,7 @@ async fn flowspec_routes_carry_signatures_exceptions_and_rate_limits_to_another_
     let v4_routes = [
         ("flow4 { dst 10.0.0.7/32; proto 1; }", DISCARD),
         ("flow4 { dst 10.0.0.7/32; proto 17; sport 0,123,11211; }", DISCARD),
-        ("flow4 { dst 10.0.0.7/32; proto 6; tcp flags 0x2/0x2 && !0x10/0x10; }", DISCARD),
+        ("flow4 { dst 10.0.0.7/32; proto 6; tcp flags !0x10/0x10; }", DISCARD),
         ("flow4 { dst 10.0.0.7/32; proto 17; fragment is_fragment; }", DISCARD),
         ("flow4 { dst 10.0.1.0/25; }", DISCARD),
         (
