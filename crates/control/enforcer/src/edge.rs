@@ -261,10 +261,14 @@ impl Keeper {
             let (version, is_current) = (order.version, order.authority == Authority::Current);
             self.handle_order(order);
             let (changed, now) = (std::mem::take(&mut self.changed), self.handle.clock.now());
-            let mut installed = self.handle.installed();
-            installed.handle_installed(&self.filters, changed, version, now);
+            let is_cleared = version < self.handle.installed().version();
+            self.handle.installed().handle_installed(&self.filters, changed, version, now);
             self.handle.is_current.send_replace(is_current);
             self.done.send_replace(());
+            if is_cleared {
+                // A retirement takes the version back, so the last listing would pass for newer than the saved set.
+                self.handle.list().await;
+            }
         }
         std::future::pending().await
     }

@@ -57,7 +57,7 @@ impl Handle {
     }
 
     /// The same, once a simulated edge is sure to have them after a kill.
-    async fn list(&self) -> Vec<InstalledFilter> {
+    pub(crate) async fn list(&self) -> Vec<InstalledFilter> {
         let (filters, version, given) = {
             let installed = self.installed();
             let given = installed.entries.values().map(|it| (it.filter.clone(), it.installed_at));

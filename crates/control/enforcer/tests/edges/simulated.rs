@@ -90,6 +90,18 @@ async fn a_provisional_filter_that_was_listed_outlasts_a_kill_until_the_controll
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_listing_from_before_a_retirement_brings_no_filter_back() {
+    let mut rig = holding(1, &[A]).await;
+    assert_eq!(listed(&rig).await, [A]);
+    rig.tell(floodwall_wire::Message::FromController(floodwall_wire::link::FromController::Farewell(99)));
+    until(0, || rig.targets().len()).await;
+    rig.world.isolate(ENFORCER);
+    wait_ms(2500).await;
+    rig.restart(|_| {}).await;
+    assert!(listed(&rig).await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_listing_that_is_older_than_the_saved_set_brings_no_filter_back() {
     let mut rig = holding(1, &[A, B]).await;
     assert_eq!(listed(&rig).await, [A, B]);
