@@ -56,7 +56,7 @@ with Cluster(CUSTOMERS) as cluster:
     for name, rule in (("controller-1", rules[-1]), ("controller-2", rules[-2])):
         with open(cluster.data_dir(name) + "/attacks.redb", "r+b", buffering=0) as file:
             packets = varint(peaks[rule]["packets"])
-            pattern = re.escape(rule.encode()) + b".{5,12}acme.{10,32}?(" + re.escape(packets) + b")" + re.escape(varint(peaks[rule]["bytes"]))
+            pattern = re.escape(rule.encode()) + b".{5,12}acme.{10,42}?(" + re.escape(packets) + b")" + re.escape(varint(peaks[rule]["bytes"]))
             # Pages that are no longer in use may hold older copies.
             for at in [found.end(1) - 1 for found in re.finditer(pattern, file.read(), re.DOTALL)] or broken("the peak was not found"):
                 file.seek(at)

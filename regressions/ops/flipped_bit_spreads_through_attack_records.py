@@ -57,7 +57,7 @@ with Cluster(CUSTOMERS) as cluster:
         broken("too few alerts were recorded")
     with open(cluster.data_dir("controller-0") + "/attacks.redb", "r+b", buffering=0) as file:
         packets = varint(before["packets"])
-        pattern = re.escape(rule.encode()) + b".{5,12}acme.{10,32}?(" + re.escape(packets) + b")" + re.escape(varint(before["bytes"]))
+        pattern = re.escape(rule.encode()) + b".{5,12}acme.{10,42}?(" + re.escape(packets) + b")" + re.escape(varint(before["bytes"]))
         # Pages that are no longer in use may hold older copies.
         places = [found.end(1) - 1 for found in re.finditer(pattern, file.read(), re.DOTALL)]
         if not places:
