@@ -6,6 +6,7 @@ use bytes::Bytes;
 use ciborium::Value;
 use floodwall_controller::stored::State;
 use floodwall_controller::{Access, Registry};
+use floodwall_model::{Class, ClassSet, Filter, Selector};
 use floodwall_rules::{Ledger, Origin, Rule, SealKey, Unblocked};
 
 use crate::frozen::{self, StoredLedger};
@@ -43,7 +44,7 @@ fn todays_ledger(old: &frozen::Ledger, plan: Option<&frozen::Plan>) -> Ledger {
     parts(&encode(&crate::state::state(to_v070::state::state(state)))).1
 }
 
-fn todays_filter(old: &frozen::Filter) -> floodwall_model::Filter {
+fn todays_filter(old: &frozen::Filter) -> Filter {
     same(&ledger::filter(old))
 }
 
@@ -137,8 +138,7 @@ fn the_ledgers_of_0_4_0_open_whole_with_and_without_a_key() {
     assert_eq!(keyless, Default::default());
     assert_eq!(keyed.seal_key(), Some(&SealKey([7; 32])));
     assert!(keyed.rules().all(|rule| rule.filter.seniority.grants[0].version == rule.first_version));
-    let effect =
-        |it: floodwall_model::Filter| (it.shown_matches(), it.rule_id, it.target, it.except, it.mitigation);
+    let effect = |it: Filter| (it.shown_matches(), it.rule_id, it.target, it.except, it.mitigation);
     assert!(
         filters.len() == 2 && keyed.filters().map(effect).eq(filters.iter().map(todays_filter).map(effect))
     );
@@ -149,18 +149,26 @@ fn the_ledgers_of_0_4_0_open_whole_with_and_without_a_key() {
 fn what_a_flood_added_to_an_operators_rule_stays_the_floods() {
     let histories: Vec<(Vec<Bytes>, Bytes)> =
         decode(&zstd::decode_all(&include_bytes!("histories-0.5.0.zst")[..]).unwrap()).unwrap();
-    let mut widened = 0;
+    // The releases' signature `syn` hit less than today's does. An order for it goes on dropping just that.
+    let [old_syn, syn] = ["tcp flags syn,!ack", "tcp flags !ack"].map(|it| it.parse::<Selector>().unwrap());
+    let whole = |filter: &Filter| {
+        let has_syn = filter.matches().any(|it| it.selector == old_syn);
+        filter.whole() | ClassSet::from_iter(has_syn.then_some(Class::Syn))
+    };
+    let (mut widened, mut for_syn) = (0, 0);
     for (_, snapshot) in &histories {
         let old = log::released_state(Some(snapshot), &[]).unwrap().ledger;
         for rule in todays_ledger(&old, None).rules() {
             let (before, target) = (todays_filter(&old.rules[&rule.target()].filter), rule.target());
             let own = old.tail.notes.get(&target).and_then(|notes| notes.own);
-            assert_eq!((rule.filter.whole(), rule.filter.actions()), (before.whole(), before.actions()));
+            assert_eq!((whole(&rule.filter), rule.filter.actions()), (before.whole(), before.actions()));
+            assert!(rule.filter.manual_matches().all(|it| it.selector != syn));
+            for_syn += rule.filter.manual_matches().filter(|it| it.selector == old_syn).count();
             assert_eq!(rule.filter.classes.is_empty(), !rule.orders.is_empty() && own.is_none());
             widened += usize::from(own.is_some());
         }
     }
-    assert!(widened > 0);
+    assert!(widened > 0 && for_syn > 0);
 }
 
 #[test]
