@@ -18,6 +18,6 @@
 
 ## What remains
 
-That is not fixed. In 2,112 staged runs, most with a collector that was away, restarted or paused, needless matches hit over 15% of the service in 474, and the figure was over 15 points too low in 431. `known_issue_a_returning_collectors_service_is_spared` and `known_issue_collateral_holds_if_a_collectors_past_is_short` show the two.
+In 2,112 staged runs, most with a collector that was away, restarted or paused, needless matches hit over 15% of the service in 474, and the figure was over 15 points too low in 431. That ended with [a fixed number of looks](../looks-after-a-choice.md), which no longer chase what is under the limit. `a_returning_collectors_service_is_spared` and `collateral_holds_if_a_collectors_past_is_short` hold it.
 
 **A fix that was undone.** Giving null unless every collector had described its past left 3 of the 431. On real processes, figures that were far too low fell from 12 of 48 to 2. But simulator seed 5000520289 then stopped a mixed flood after 4.2 s, where 3 s are promised. It passes with that change undone, and fails alike with any of three others undone. By the code, a follower takes a null figure for zero when it weighs later matches. A flood that passes is worse than a wrong figure, so the figure that is shown must first be kept apart from the one that guides the choice.

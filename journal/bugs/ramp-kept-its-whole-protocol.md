@@ -1,6 +1,6 @@
 # A slow ramp keeps its whole protocol dropped
 
-**Found by** independent model-run tests of matches and totals. It is open.
+**Found by** independent model-run tests of matches and totals. It ended with [the profile](../usual-traffic.md).
 
 **How it showed.** UDP that grew by 2% of the limit a second got a rule on all UDP for good, on 14 of 16 hosts. At 1% a second, beside a service at 0.8 times the limit, only the service was dropped, on 12 of 12 hosts.
 
@@ -15,4 +15,4 @@
 
 A longer past would tell the two apart, but collectors keep none for a target that is not yet watched.
 
-**Tests.** `known_issue_a_flood_that_grows_slowly_in_the_services_own_protocol_is_parted_from_it`, `known_issue_a_flood_that_grows_very_slowly_beside_a_heavier_service_is_stopped` and `matches/ramp_keeps_whole_protocol`.
+**Tests.** `a_flood_that_grows_slowly_in_the_services_own_protocol_is_parted_from_it`, `a_flood_that_grows_very_slowly_beside_a_heavier_service_is_stopped` and `matches/ramp_keeps_whole_protocol`.

@@ -4,8 +4,8 @@
 
 **How it shows.** In seed 870272, nine nodes restart 0.4 s into a SYN flood on a /24, and its rule also matches UDP.
 
-**Cause.** It has not been traced.
+**Cause.** The seed was not traced. By the code, the collectors had lost the target's past, and the replicas the windows that stood in for it, so no class could be shown to be old.
 
-**Fix.** None was tried.
+**Fix.** Collectors save [the profile](../usual-traffic.md).
 
-**Test.** `known_issue_a_rule_after_a_restart` is expected to fail.
+**Tests.** The seed passes, though any change to timing could make it. `a_flood_under_the_limit_by_itself_is_told_by_the_profile_from_before_a_restart` stages the cause, and `on_empty_disks_the_two_are_alike_and_tcp_is_spared` is its control.

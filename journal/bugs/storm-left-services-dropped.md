@@ -12,4 +12,4 @@
 
 **Tests.** `fifteen_hundred_floods_that_begin_at_once_get_narrow_first_filters` and `matches/storm_leaves_services_dropped`.
 
-**Still open.** Larger or denser storms outrun a collector's descriptions, as the two `known_issue_a_storm_on` tests show.
+**Later.** Larger or denser storms outran a collector's descriptions, until [their victims borrowed matches](../borrowed-matches.md).

@@ -16,10 +16,10 @@ At first any rise counted as plain. An independent model-run test then had 19 sm
 
 ## What remains
 
-A total is watched from 0.8 times its limit, for 160 s at most. A flood that has grown by less than half in that time still ranks with the services. So does one whose collector has returned together with theirs. `known_issue_floods_that_were_there_before` shows the first.
+A flood that had grown by less than half since its total was first watched still ranked with the services. That and the next finds were answered by [picks that are a function of the traffic](../picks-from-traffic.md).
 
-An independent, model-run test of the last fixes found more. No fix was tried for these.
+An independent, model-run test of the last fixes found more.
 
-- A flooded host inside a busy row gets the whole row blocked, for 15 of 20 customers before and after the fixes. `known_issue_a_flooded_host_in_a_busy_row` shows it. Since needless picks are dropped, another row's flood then also goes without a rule, for 10 of 15 customers. The total is under its limit either way.
+- A flooded host inside a busy row gets the whole row blocked, for 15 of 20 customers before and after the fixes. Since needless picks are dropped, another row's flood then also goes without a rule, for 10 of 15 customers. The total is under its limit either way.
 - With random sampling and usual traffic at 0.85 times the total, a steady row was blocked for 7 of 60 customers, against 19 before. For 4 it took the flooded host's place. By the code, it seems to rise by chance over a fraction of a second.
 - A second vector that grows slowly gets the steady row blocked for 27 of 36 customers, against 20 before, which is within the runs' spread.

@@ -12,4 +12,4 @@
 
 **Tests.** `replicas_that_rank_nearly_equal_hosts_differently_block_only_as_many_as_are_needed`, those on picks in `crates/control/rules/tests/lifecycle/totals.rs`, and in `regressions/matches/`, `replicas_block_more_of_a_total_than_needed.py` and `total_gets_every_replicas_picks.py`.
 
-**Still open.** After 1.5 s without a commit, all picks are taken, since a controller cannot tell which replica sees more. Telling the replicas of uncommitted picks would end that, and has not been tried. Two tests named `known_issue_a_slow_commit` show this, one in a controller and one among replicas that have none.
+**Later.** After 1.5 s without a commit, all picks were still taken. That ended with [picks that are a function of the traffic](../picks-from-traffic.md).

@@ -10,6 +10,6 @@
 
 With that alone, an independent model-run test had three picks fade and lapse together, since none was needed by itself, and a steady row was then picked for 5 of 5 customers. So faded picks are let go one by one, the lightest first, while the total can do without them. `waiting_picks_that_fade_together` tests that.
 
-**Cost.** A log in a row with a total is summed twice as it is folded, and can have sixteen more pasts at each level. A host whose usual traffic in the picked classes is larger than its flood still keeps its waiting pick while the total is flooded, as `known_issue_a_waiting_pick` shows.
+**Cost.** A log in a row with a total is summed twice as it is folded, and can have sixteen more pasts at each level. A host whose usual traffic in the picked classes is larger than its flood kept its waiting pick while the total was flooded, until there were [picks that are a function of the traffic](../picks-from-traffic.md).
 
 **Tests.** `a_flood_that_moves_to_another_row_and_is_slow_to_prove_gets_only_its_host_blocked`, `a_waiting_pick_is_not_kept_by_its_hosts_usual_traffic`, and `matches/waiting_pick_outlives_its_flood`, also with `--no-pause`.

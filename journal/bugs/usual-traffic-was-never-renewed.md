@@ -12,4 +12,4 @@
 
 **Tests.** `a_second_vector_spares_a_service_that_began_during_the_attack`, `what_an_order_has_just_stopped_is_no_vector_of_the_next_flood`, and for the opposite fault `a_vector_that_has_long_passed_under_the_limit_is_stopped_when_it_grows`.
 
-**Still open.** For ten seconds after a choice, a new service in the rule's classes is taken for a leak. A replica that restarts under an order does not know what that hid in those classes. `known_issue_a_service_that_begins_just_after_a_choice_is_spared` shows the first.
+**Later.** For ten seconds after a choice, a new service was still taken for a leak, until there was [a fixed number of looks](../looks-after-a-choice.md). A replica that restarts under an order now learns from [the profile](../usual-traffic.md) what that hid.

@@ -1,0 +1,49 @@
+# Usual traffic is a profile of ten minutes
+
+## The problem
+
+Usual traffic was the ten seconds before a flood. A flood that grew slowly was in those seconds, so its rule took the whole protocol, or dropped the service and let the flood pass. A restart lost them. A review called a flood usual after half a minute. Each gap had its own stand-in: a window recalled from the replica's counts, and calm traffic that was kept under an operator's order.
+
+## The design
+
+A collector keeps specimens by periods of 5 s, for ten minutes, and notes which targets had rules in each (`forwarder/profile.rs`). The periods share 80,000 specimens, and each is saved as it ends. The collector judges nothing, since it sees only its part of a target.
+
+A replica adds the periods up (`detector/usual.rs`). It leaves out those under a rule, over a limit, or plainly busier than the median. Before a flood it takes the last plateau, and with no flood the older half. A sudden flood is still compared with the last ten seconds, which have far more samples and the newest services.
+
+## What was tried
+
+| form | result |
+| --- | --- |
+| A mean of old and recent traffic | It hit a service that had just grown in 3 of 20 runs. |
+| Bands that keep one specimen in eight at 10 s and at 80 s, and drop what a rule hits | It parted ramps, but by calculation took 3.7 times the specimens' 12 MiB. A coarse rule also erased the service from before the flood. |
+| Periods, and always the older half | An independent check began a service 35 s before a ramp. All of it was dropped, with a collateral of 0, where 0.7.0 was right. |
+| Two thirds of the last plateau and a third of the older half | A new service then seemed to have risen by half, and was hit in 3 of 20 runs. |
+| **The last plateau alone** | It was hit in none of 20. |
+
+A flood counted as slow if it had added less than half to the traffic of 2 to 10 s before. At 5% a second that was a toss-up, and the service was hit in 6 of 20 runs. Comparing with the last 2 s as well made that none.
+
+The same check found that a subnet's profile lacked all the traffic of a host with an order. Only what the order hits is left out now.
+
+## Measured
+
+`profile::table` plays 20 seeds of each case at a worth of 100. Each cell has the runs in which the service was hit, and those in which the flood passed.
+
+| case | 0.7.0 | with 8 s known | with 120 s known |
+| --- | --- | --- | --- |
+| a ramp of 2% of the limit a second | 17, 3 | 0, 0 | 0, 0 |
+| 1% a second, beside a service at 0.7 | 6, 2 | 1, 1 | 2, 0 |
+| 5% a second | not run | 2, 0 | 0, 0 |
+| 10% a second | not run | 1, 0 | 0, 0 |
+| a service that has just begun or grown, before a sudden flood | not run | 0, 0 | 0, 0 |
+
+COSTS
+
+## What remains
+
+A ramp that is slower than the profile, or than chance lets a plateau show, sends what a growing service does. A flood that stays under the limit for over half of the known time sends what a service does.
+
+Recalled windows are gone. So if every collector of a target loses its disk just as a flood begins that is under the limit by itself, the rule goes by which kinds are unusual.
+
+`steady.rs` stays. It keeps a probe in the last ten seconds from making a flood inseparable, and the profile cannot tell that probe from a new service.
+
+The `alarm` crate was meant to shrink, and grew by about 500 lines. The stand-ins and the plain watches that went were shorter than the profile, its reader and borrowing together.
