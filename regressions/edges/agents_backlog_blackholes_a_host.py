@@ -6,6 +6,7 @@ In the control no agent stalls.
 """
 
 import sys
+import time
 
 from load_rig import Cluster
 from rig import Sflow, broken, finish, ticks
@@ -15,12 +16,16 @@ STALLS = [0] * 4 if "--control" in sys.argv else [3, 4, 5, 6]
 with Cluster("customer,prefix,host_pps,blackhole_pps\n" + "".join(f"c{n},10.{n}.0.0/24,25k,134k\n" for n in range(4))) as cluster:
     host, port = cluster.nodes["collector-0"]["flows"].split(":")
     cluster.flows, agents, queues = (host, int(port)), [Sflow(f"127.1.0.{n + 1}") for n in range(4)], [[] for _ in STALLS]
+    start, worst = time.monotonic(), 0
     for tick, at in ticks(45, within=0.09):
+        worst = max(worst, time.monotonic() - start - at)
         for n, (agent, queue, stall) in enumerate(zip(agents, queues, STALLS)):
             agent.agent = agent.address
             queue += [f"10.{n}.0.1" if at >= 8 and k < 2 else f"10.{n}.0.{10 + (10 * tick + k) % 200}" for k in range(10)]
             for _ in range(0 if 25 <= at < 25 + stall else min(2, len(queue) // 10)):
                 agent.send(cluster, agent.datagram([agent.plain(queue.pop(0), length=60) for _ in range(10)]))
+    if worst > 0.05 and "--peaks" in sys.argv:
+        broken(f"this machine held a router up for {worst * 1000:.0f} ms, so a second of its own was over the bound")
     filters = cluster.filters()
     if len(filters) != 4:
         broken(f"the filters are {list(filters)}")

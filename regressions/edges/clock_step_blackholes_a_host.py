@@ -22,7 +22,9 @@ with Cluster("customer,prefix,host_pps,blackhole_pps\n" + "".join(f"c{n},10.{n}.
     routers = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in STEPS]
     for n, router in enumerate(routers):
         router.bind((f"127.1.0.{n + 1}", 0))
+    start, worst = time.monotonic(), 0
     for tick, at in ticks(36, within=0.09):
+        worst = max(worst, time.monotonic() - start - at)
         for n, (router, step) in enumerate(zip(routers, STEPS)):
             clock = time.time() + step * (at >= 22)
             hosts = [1] * 4 if at >= 8 else [10, 11, 12, 13] if tick % 10 == 0 else [20 + (4 * tick + k) % 200 for k in range(4)]
@@ -30,6 +32,8 @@ with Cluster("customer,prefix,host_pps,blackhole_pps\n" + "".join(f"c{n},10.{n}.
                             for k, last in enumerate(hosts))
             body = TEMPLATE * (tick % 50 == 0) + struct.pack("!HH", 256, 4 + len(data)) + data
             router.sendto(struct.pack("!HHIII", 10, 16 + len(body), int(clock), 4 * tick, 1) + body, (host, int(port)))
+    if worst > 0.05 and "--peaks" in sys.argv:
+        broken(f"this machine held a router up for {worst * 1000:.0f} ms, so a second of its own was over the bound")
     filters = cluster.filters()
     if len(filters) != 4:
         broken(f"the filters are {list(filters)}")
