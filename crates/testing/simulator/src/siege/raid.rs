@@ -277,7 +277,10 @@ fn a_totals_records_have_its_whole_flood_while_a_collector_is_stopped() {
     assert!(rules.peek().is_some());
     for rule in rules {
         let totals = &siege.records.iter().find(|it| it.head.id == *rule.id()).unwrap().head.totals;
-        let lasted = raid.flood.end.epoch().abs_diff(rule.detected_at.epoch());
-        assert!(totals.flood_seconds().is_some_and(|it| it.abs_diff(lasted) <= 1), "{lasted} s: {totals:?}");
+        // A weak flood is proved some seconds after its onset, and its record may reach back to that.
+        let (first, seconds) = (totals.flood.unwrap().0, totals.flood_seconds().unwrap() as i64);
+        let begins = raid.flood.start.epoch()..=rule.detected_at.epoch() + 1;
+        let ends_in_time = (first + seconds).abs_diff(raid.flood.end.epoch()) <= 1;
+        assert!(begins.contains(&first) && ends_in_time, "{:?}: {totals:?}", raid.flood);
     }
 }
