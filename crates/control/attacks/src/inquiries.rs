@@ -11,7 +11,7 @@ use std::time::Duration;
 use floodwall_controller::{Handle, Shards};
 use floodwall_model::{Limit, RuleId, Selector, Time};
 use floodwall_query::{Approach, Merit, Replicas};
-use floodwall_rules::{Attack, Command, Description, Rule};
+use floodwall_rules::{Attack, Command, Description, EndedBy, Rule};
 use floodwall_wire::query::{Glimpse, Reply, Request};
 use futures_util::future::join_all;
 use tokio::time::sleep;
@@ -93,21 +93,33 @@ impl Inquirer<'_> {
             let due = waiting.extract_if(..(now, RuleId::default()), |_, _| true);
             let due = due.filter(|(_, attack)| ONSET_AGE_MS.contains(&now.ms_since(attack.detected_at())));
             let rules = due.filter_map(|(_, attack)| {
-                let rule = self.rule_of(&attack)?;
-                let first = rule.evidence.as_ref().map(|it| it.span_end);
+                let own = self.rule_of(&attack).map(|rule| (rule.clone(), rule));
+                let (flood, holder) = own.or_else(|| self.blocked_by_hand(&attack))?;
+                let first = flood.evidence.as_ref().map(|it| it.span_end);
                 let proved = attack.later_flood.map(|it| it.span_end).or(first)?;
-                rule.description.as_ref().is_none_or(|it| it.at < proved).then_some((rule, proved))
+                let is_wanted = holder.description.as_ref().is_none_or(|it| it.at < proved);
+                is_wanted.then_some(async move { Some((holder, self.onset(&flood, proved).await?)) })
             });
-            let rules = Vec::from_iter(rules.take(ONSETS_AT_ONCE));
-            let onsets = join_all(rules.into_iter().map(|(rule, proved)| self.onset(rule, proved))).await;
+            let onsets = join_all(rules.take(ONSETS_AT_ONCE)).await;
             self.commit(onsets.into_iter().flatten().collect()).await;
         }
     }
 
-    async fn onset(&self, rule: Arc<Rule>, proved: Time) -> Option<(Arc<Rule>, Description)> {
-        let glimpse = self.ask(&rule, Some(proved)).await??;
-        let description = self.describe(&glimpse, &self.selectors(&rule, &glimpse, false), proved)?;
-        Some((rule, description))
+    /// An alert that has ended, and the operator's rule that took its place. A script can be quicker than a description.
+    fn blocked_by_hand(&self, attack: &Attack) -> Option<(Arc<Rule>, Arc<Rule>)> {
+        self.controller.peek(|ledger| {
+            let rule = ledger
+                .rule(attack.target)
+                .filter(|it| it.evidence.is_none() && it.customer == attack.customer)?;
+            let alert = ledger.history().find(|it| *it.id() == attack.rule)?;
+            (alert.ending.as_ref()?.by == EndedBy::Replaced(rule.id().clone()))
+                .then(|| (alert.clone(), rule.clone()))
+        })
+    }
+
+    async fn onset(&self, rule: &Rule, proved: Time) -> Option<Description> {
+        let glimpse = self.ask(rule, Some(proved)).await??;
+        self.describe(&glimpse, &self.selectors(rule, &glimpse, false), proved)
     }
 
     async fn follow(&self, reason: Reason) {
