@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use floodwall_model::{Action, Match, Mitigation, RuleId, Time};
+use floodwall_model::{Action, Filter, Match, Mitigation, Protocol, RuleId, Selector, Time};
 use ipnet::IpNet;
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
@@ -47,7 +47,16 @@ pub struct Sight<'a> {
 /// The rules around a target that do not spare it, the narrowest first.
 pub fn wider_rules(ledger: &Ledger, target: IpNet) -> impl Iterator<Item = &Rule> {
     let around = std::iter::successors(target.supernet(), IpNet::supernet).filter_map(|net| ledger.rule(net));
-    around.map(|rule| &**rule).filter(move |rule| !policy::is_spared(&rule.filter.except, target))
+    around
+        .map(|rule| &**rule)
+        .filter(move |rule| !policy::is_spared(&policy::untouched(&rule.filter), target))
+}
+
+/// The matches by which a wider filter acts at any of a target's addresses.
+fn matches_inside(wider: &Filter, target: IpNet) -> impl Iterator<Item = Match> {
+    let all = (!policy::is_spared(&wider.except, target)).then(|| wider.shown_matches());
+    let reach = wider.reach().filter(|it| !policy::touching(&it.prefixes, target).is_empty());
+    all.into_iter().flatten().chain(reach.into_iter().flat_map(|it| it.matches.clone()))
 }
 
 /// For each of some matches on a target, the wider rule that takes the most from it. Where matches overlap, the stricter wins.
@@ -58,7 +67,7 @@ pub(crate) fn overrides(
 ) -> Vec<Override> {
     let strongest = |limited: Match| {
         let all = wider_rules(ledger, target).flat_map(|rule| {
-            let stricter = rule.filter.shown_matches().into_iter().filter(move |it| {
+            let stricter = matches_inside(&rule.filter, target).filter(move |it| {
                 it.action.allowed_bps() < limited.action.allowed_bps()
                     && it.selector.and(limited.selector).is_some()
             });
@@ -67,7 +76,7 @@ pub(crate) fn overrides(
                 target: rule.target(),
                 limited,
                 action: it.action,
-                is_whole: it.holds(limited),
+                is_whole: it.holds(limited) && policy::matches_at(&rule.filter, target).contains(&it),
             })
         });
         all.min_by_key(|it| (!it.is_whole, it.action.allowed_bps()))
@@ -88,7 +97,10 @@ impl Sight<'_> {
         let of_rule = |it: &Rule| (it.id().clone(), it.exact_revision(), it.filter.step(), it.filter.action);
         let rule = ledger.rule(*target);
         let steps = [Mitigation::Divert, Mitigation::Blackhole].map(|it| ledger.abilities().has(it));
-        let owner = (&row.customer, row.prefix, row.action, row.escalation, steps, &except[..]);
+        // How far an order reaches into the spared ranges does not depend on what it matches.
+        let any = Match { selector: Selector::whole(Protocol::Udp), action: Action::Drop };
+        let reached = self.permit.reach(vec![any]).map(|it| it.prefixes);
+        let owner = (&row.customer, row.prefix, row.action, row.escalation, steps, &except[..], reached);
         let wider = asked.map(|it| self.overrides(it));
         let wider = wider.ok_or_else(|| Vec::from_iter(wider_rules(ledger, *target).map(of_rule)));
         let shown = (target, owner, rule.map(|it| of_rule(it)), ledger.suppressed_until(*target, at), wider);

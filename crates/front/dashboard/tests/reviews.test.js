@@ -42,7 +42,9 @@ test("a block is refused if its row's action, its owner or its suppression has c
     await change();
     await agree(page, "Block");
     await see(page, /has changed; look again/, "dialog");
-    assert.deepEqual((await cluster.get(SERVER, "rules?within=198.19.0.5")).rules, []);
+    // The withdrawn rule is listed until every edge has removed it.
+    const { rules } = await cluster.get(SERVER, "rules?within=198.19.0.5");
+    assert.ok(rules.every((/** @type {Rule} */ rule) => rule.state === "withdrawing"));
   }
 });
 

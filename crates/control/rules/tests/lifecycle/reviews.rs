@@ -106,3 +106,17 @@ fn a_rate_limit_and_its_review_name_the_wider_rule_that_overrides_it() {
         assert_eq!(rig.views()[1].overrides, reviewed);
     }
 }
+
+#[test]
+fn a_wider_order_overrides_in_a_lenient_row_only_if_it_has_an_action_of_its_own() {
+    for (wider, count) in
+        [(order(SUBNET, "udp", Action::Drop), 1), (Block::new(net(SUBNET), ClassSet::ALL, None, "bob"), 0)]
+    {
+        let (mut rig, mut rows) = (Rig::new(), rows());
+        rows.push(Row { action: LIMITED, ..row("acme", "10.0.0.0/28") });
+        rig.replan(|plan| plan.customers = Customers::from(rows));
+        rig.apply(Command::Block(wider)).unwrap();
+        let found = look(&rig, |it| it.overrides(&order(VICTIM, "udp dst-port 53", LIMITED).measures));
+        assert!(found.len() == count && found.iter().all(|it| it.is_whole), "{found:?}");
+    }
+}
