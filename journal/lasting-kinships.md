@@ -21,7 +21,8 @@ Both have one cause. One flow looks the same in two halves as in two copies, and
 ## The rules
 
 - A replica reports a finding that has held for 1.5 s, and the leader commits it in the [record of who hears each router](who-hears-each-router.md). Of two findings on one pair the later holds, so they may arrive in any order. A replica reports only what the log lacks.
-- Only records with ten or more senders among 16 can show copies. Any records can show a difference, since copies cannot differ.
+- Only records with ten or more senders among 16 can show copies. Any records of one address can show a difference, since copies cannot differ.
+- Known copies from two addresses that became two routers with three senders had complete windows at half, which an independent check found. Only their order differs, and a filter changes that too. So they stay linked, and a window is complete only if they have had 16 records in one order since.
 - Known parts stay parts until such records match. Known copies are linked as soon as both are heard.
 - A number that two exports use at different times of their headers' clock shows that each counts for itself, and their numbers then prove nothing. This alone makes halves that never had many senders partial, in place of complete at half.
 - A collector that restarts may number two routers behind one address in another order. So parts are believed only where neither collector has a third such stream.

@@ -10,11 +10,13 @@
 
 **Cost.** Routers whose times cannot be compared, and which see the same senders in the same order under a second apart, are taken for copies again. They send what copies would, and a false block is the worse mistake. The checker's `surges` has not run since.
 
-**Tests.** `a_copy_that_begins_after_a_third_router_has_had_the_same_order_blocks_nothing` in `crates/collect/collector/tests/streams/replays.rs`. Beside it, `known_issue_routers_that_go_through_one_list_within_a_second_add_up` shows the cost.
+**Tests.** `a_copy_that_begins_after_a_third_router_has_had_the_same_order_blocks_nothing` in `crates/collect/collector/tests/streams/replays.rs`.
 
 ## Senders that cease to take turns
 
 In the case `turns` of `regressions/exports/true_copies_add_up.py`, 30 senders take turns for 20 s, and random ones follow. The series that came again had marked the two exports as alike, and no order linked two that bore that mark. A fresh series now links them.
+
+That alone linked the checker's routers, which go round one table. Clues are a sample, so every round has series that seem fresh. Two such routers had partial windows, or complete ones at half if they were 300 ms apart. So each pair now weighs the series that come again against the fresh ones, four to one, and nothing links it while those prevail. `routers_that_go_round_one_table_of_senders_go_on_adding_up` holds that.
 
 ## What remains
 

@@ -86,3 +86,19 @@ async fn known_halves_that_become_copies_are_found_out_by_their_many_senders() {
         assert_eq!(rig.windows(12..20).await, [(true, 10)], "{format:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn known_copies_whose_few_senders_come_in_another_order_complete_no_window_and_block_only_alone() {
+    for (format, senders) in iproduct!([Ipfix, Sflow], [3, 8]) {
+        let first = Export { senders: Senders::Then(8_000, senders), ..Export::new(format, 0..24_000) };
+        let mut rig =
+            Rig::start(&[Export { seed: 1, borrows: 0..12_000, ..first.elsewhere() }, first], 70).await;
+        rig.run_until(24_000).await;
+        assert_eq!(rig.windows(7..11).await, [(true, 10)], "{format:?}, {senders}");
+        assert_eq!(
+            (rig.windows(12..20).await, rig.crossed_at),
+            (vec![(false, 10)], None),
+            "{format:?}, {senders}"
+        );
+    }
+}

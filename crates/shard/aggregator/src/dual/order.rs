@@ -53,6 +53,16 @@ impl Runs {
         );
     }
 
+    pub(super) fn reach_back_to(&self, time: Time) -> bool {
+        self.0.front().is_some_and(|(sent, _)| *sent <= time)
+    }
+
+    /// Whether the other has any of those that were sent from some time on.
+    pub(super) fn share_one_from(&self, other: &Self, from: Time) -> bool {
+        let mut ours = self.0.iter().rev().take_while(|(sent, _)| *sent >= from);
+        ours.any(|(_, own)| other.0.iter().rev().any(|(_, run)| run.hash == own.hash))
+    }
+
     /// Of those that `other` would have, `lag_ms` earlier.
     fn missing_from(&self, other: &Self, lag_ms: i64) -> Option<Missing> {
         let theirs = other.0.front()?.0.plus_ms(lag_ms)..=other.0.back()?.0.plus_ms(lag_ms - GUARD_MS);
