@@ -11,17 +11,21 @@ const FORMAT: u32 = 1;
 /// The postcard form of each period, by its number.
 const SAVED: TableDefinition<i64, &[u8]> = TableDefinition::new("periods");
 
+/// It is open only while it is read or written. Its cache would otherwise take nearly as much memory as the profile.
+fn file(disk: &Disk) -> ReopeningDatabase {
+    ReopeningDatabase::new(disk.clone(), "profile", FORMAT)
+}
+
 pub(crate) struct ProfileFile {
-    file: ReopeningDatabase,
+    disk: Disk,
     write: Option<Offloaded<Result<(), DiskError>>>,
 }
 
 impl ProfileFile {
     /// Returns what an earlier run has saved too.
     pub(crate) async fn open(disk: Disk) -> (Self, Vec<SavedPeriod>) {
-        let file = ReopeningDatabase::new(disk, "profile", FORMAT);
-        let periods = file.load(read).await.inspect_err(warn).unwrap_or_default();
-        (Self { file, write: None }, periods)
+        let periods = file(&disk).load(read).await.inspect_err(warn).unwrap_or_default();
+        (Self { disk, write: None }, periods)
     }
 
     /// Saves a period in the background, unless the disk is still busy with the last.
@@ -30,7 +34,7 @@ impl ProfileFile {
             let Some(written) = write.try_take() else { return };
             written.unwrap_or_else(|error| warn(&error));
         }
-        self.write = Some(self.file.write(move |database| write(database, &period)));
+        self.write = Some(file(&self.disk).write(move |database| write(database, &period)));
     }
 }
 
