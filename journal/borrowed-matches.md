@@ -12,4 +12,4 @@ One host of the 3,000 stayed coarse for a while, with no specimen of its flood. 
 
 ## What it costs
 
-STORMCOST
+Describing every victim is not free. `crowd_costs` plays 20,000 victims through 16 collectors and twice through a replica. In one run of a debug build on a busy machine, it took 39.7 s of processor time, against 29.2 s with descriptions switched off, as they were for such a crowd. The floods were proved by the same moment of simulated time. What that does to a crowd's time to block on real processes has not been measured.

@@ -36,7 +36,16 @@ The same check found that a subnet's profile lacked all the traffic of a host wi
 | 10% a second | not run | 1, 0 | 0, 0 |
 | a service that has just begun or grown, before a sudden flood | not run | 0, 0 | 0, 0 |
 
-COSTS
+The cost was taken from one collector at its share of half the carrier, with `floodwall bench --preset carrier --scale 0.0333 --collectors 2 --seconds 100` and a debug build on a busy machine.
+
+| for each collector | MiB |
+| --- | --- |
+| the profile, once it is full | 5.4 |
+| the open period | 1.0 in the first 80 s, and 0.1 after ten minutes by calculation |
+| the newest second, which [storms](borrowed-matches.md) need | 3.5 |
+| the other seconds, which are now nine and not ten | about 1.7 less, by calculation |
+
+Thirty collectors then take 220 to 245 MiB more, or about 4% of the cluster's 5,600. The database's cache could have added 4 MiB to each, so the file is closed between writes. By `perf`, the profile's functions took 0.3% of a collector's time, before that change.
 
 ## What remains
 
