@@ -6,6 +6,6 @@
 
 **Cause.** nftables finds no protocol in a broken chain of extension headers, so no match on one protocol hits such a packet. Only a drop of all six protocols is unconditional, and the widening stops short of that. The collector believes the next header of an extension header that overruns the packet.
 
-**Fix.** A chain that drops `other` ends with a drop of whatever has no protocol. A rate limit on `other` does not take such packets.
+**Fix.** A chain that matches `other` ends with the same action for whatever has no protocol.
 
 **Tests.** `matches/ipv6_with_overlong_options_passes`.

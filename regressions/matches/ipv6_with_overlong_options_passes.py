@@ -2,10 +2,13 @@
 
 Right: less than the limit passes. The control's packets have a UDP header in its place.
 """
+import sys
+
 from agent_rig import *
 
 own_network()
-cluster, line = Cluster("customer,prefix,host_pps,host_bps\nacme,2001:db8:100::/40,300,2G\n", [NFTABLES]), Line()
+action = "rate-limit 40k" if "--limit" in sys.argv else "drop"
+cluster, line = Cluster(f"customer,prefix,host_pps,host_bps,action\nacme,2001:db8:100::/40,300,2G,{action}\n", [NFTABLES]), Line()
 protocol, body = (17, udp(4000, 443, 8)) if CONTROL else (60, bytes([17, 50]) + bytes(20))
 with cluster:
     flood = lambda: [ip(stranger(True), HOST6, protocol, body, FLOOD) for _ in range(16)]
