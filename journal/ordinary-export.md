@@ -6,7 +6,7 @@ An independent, model-run test replayed public bug reports against 0.7.0.
 
 A switch sampled a packet at its input, and again at the port under its output subinterface. That second source is neither interface, so both counted, and 150 kpps was blocked as 300. One such sample looks like a bundle's member that samples inbound, which must count.
 
-A sample is now on its way out if its input is itself a source that samples inbound. Between two bundles no source is an interface, but a member's bundle is the one interface that all of its samples name. A trunk with one uplink would pass for that uplink's member, so such an inference drops a sample only when a second source shows the other side. Traffic that passes only between two bundles shows neither, and still counts twice.
+A sample is now on its way out if its input is itself a source that samples inbound. Between two bundles no source is an interface, but a member's bundle is the one interface that all of its samples name. A trunk with one uplink would pass for that uplink's member, so such an inference drops a sample only when a second source shows the other side. Traffic that passes only between two bundles shows neither, and still counts twice. An independent check read that members which take over from their bundle would be left out for a minute. Such a source looks like a trunk with one input, so its input must now have been sampled within a second.
 
 ## A replicator that cuts datagrams up
 

@@ -45,7 +45,7 @@ Turning a delay's 275 ms of slack into caution was also tried, for two seconds a
 - A cache on a timer, whose flows were two seconds out of order, still counted as ordered. A step of 594 ms got no caution. A front that is late in such disorder now gives it. One more of 150 steady caches has caution for that.
 - An agent with an uptime in whole seconds showed a delay only in its first datagrams. The partial time now runs on by the lateness that was proved.
 
-Faults of earlier seeds were also played alone. Three did harm alone, all behind an agent with 20 samples a second, whose silence of half a second is as likely idle. That [pair](../crates/collect/exporters/tests/routers/pairs.rs) is in the manual.
+Faults of earlier seeds were also played alone. Three did harm alone, all behind an agent with 20 samples a second, whose silence of half a second is as likely idle. An independent check would not excuse them, since their twins are owed no block. Such a silence now gives 330 ms of caution, which a burst bears, and the two false blocks are gone. On 2,000 seeds each, `idle` and `burst:sflow` missed no more than before. A longer silence equals a flood, and is in the manual.
 
 ## The result
 
@@ -69,4 +69,4 @@ These are failures in 2,000 seeds from 400,000,000, with the same test of chance
 
 ## What remains
 
-A cache whose first six scans are as even as a timer's, by chance, can still hide its first floods (5 of 2,000).
+A cache whose first six scans are as even as a timer's, by chance, can still hide its first floods (5 of 2,000). The third of those seeds, 19831, still has a wrong complete window: its agent's uptime has whole seconds, which hide its delay.

@@ -14,7 +14,7 @@ from routers_rig import CONTROL
 
 with routers_rig.Cluster() as cluster:
     router, samples, due = rig.Sflow(), [], {}
-    for tick, _ in rig.ticks(35):
+    for tick, _ in rig.ticks(35, within=0.09):
         nth, at = divmod(tick - 400, 450)
         traffic = {"198.18.9.1": 20}
         if tick >= 150 and (CONTROL or nth < 0 or at < 200):

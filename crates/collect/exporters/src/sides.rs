@@ -19,6 +19,7 @@ use crate::span::{Ms, SECOND};
 const MOST: usize = 4_096;
 /// What has not been seen for this long may have been set up afresh.
 const MEMORY: Ms = 60 * SECOND;
+const LATELY: Ms = SECOND;
 
 /// An agent's address, since its sub-agents share their interfaces' numbers.
 type Agent = Option<IpAddr>;
@@ -75,7 +76,11 @@ impl Sides {
             self.note((agent, own, own == input, Proof::Inferred), now);
         }
         let is_sampled = |interface, is_input, other| {
-            let is_proved = |proof| self.sampled.contains_key(&(agent, interface, is_input, proof));
+            // A member's samples look like a trunk's with one input, so its bundle must still be sampling too.
+            let within = if own == Some(interface) { LATELY } else { MEMORY };
+            let is_proved = |proof| {
+                self.sampled.get(&(agent, interface, is_input, proof)).is_some_and(|at| now - at < within)
+            };
             is_proved(Proof::Named) || (own == Some(other) && is_proved(Proof::Inferred))
         };
         if input != output && is_sampled(input, true, output) {

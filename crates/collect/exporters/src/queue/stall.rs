@@ -425,6 +425,13 @@ impl Aftermath {
         (self.backlog, self.until) = (behind.max(self.backlog(now)), self.until.max(now + lasts));
     }
 
+    /// A stall does not show if next to nothing was due in it, and traffic may have begun meanwhile.
+    pub(super) fn note_idle(&mut self, gap: Ms, now: Ms) {
+        if now >= self.until {
+            (self.backlog, self.until) = (QUICK, now + SLOWEST * gap.min(HOLD));
+        }
+    }
+
     /// What the slowest drain has left if chance has made it a little longer. That is likely enough to be slack.
     pub(super) fn tail(&self, now: Ms) -> Ms {
         ((self.drained_by - now) / SLOWEST).clamp(0, HABIT)

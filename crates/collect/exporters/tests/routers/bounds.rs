@@ -45,7 +45,7 @@ fn faults_that_do_harm_together_do_none_alone() {
         130_011_290,
         130_015_906,
     ];
-    assert_alone(check_in_any_trouble, 3, worlds);
+    assert_alone(check_in_any_trouble, 3, worlds.into_iter().chain([130_013_425, 130_017_492]));
     for_each_seed([7_469, 108_001_397, 108_002_226].into_iter(), |dice| {
         dice.format = Some(floodwall_flow::Format::Ipfix);
         (0..4).try_for_each(|place| check_disturbed_windows(&mut dice.with_only(place)))
@@ -65,4 +65,11 @@ fn a_flood_that_caution_would_hide_is_blocked_in_time_if_it_lasts() {
         dice.format = Some(floodwall_flow::Format::Sflow);
         check_lasting(&Mix::draw_steady(dice), dice, |_| from).unwrap();
     }
+}
+
+/// The agent has 20 samples a second and an uptime in whole seconds, and its path is half a second slower for a while.
+#[test]
+#[should_panic(expected = "(Window,")]
+fn known_issue_a_quiet_agents_hidden_delay_leaves_complete_windows_right() {
+    assert_alone(check_in_any_trouble, 2, [19_831]);
 }

@@ -415,3 +415,21 @@ fn an_agent_that_is_held_up_in_the_middle_of_a_turn_blocks_nobody() {
         }
     }
 }
+
+/// Another host's traffic ends, and 1.46 s later a flood begins. One of the turns around it is `late`.
+fn is_blocked_after_a_dip(nth: i64, late: i64) -> bool {
+    let others = |at: i64| at / 50 + (at - 6_000).clamp(0, 9_000) * 140 / 1_000;
+    let flood = |at: i64| (at - 16_460).clamp(0, 2_020) * 404 / 1_000;
+    let turn = |second: i64| {
+        let (from, to) = (second * 1_000 - 1_000, second * 1_000);
+        (to + late * i64::from(second == nth), flood(to) - flood(from), others(to) - others(from))
+    };
+    blocked_at(evidence(&replay(1, (4..24).map(turn))), 200.0).is_some()
+}
+
+#[test]
+fn a_flood_after_a_dip_is_blocked_while_the_turns_are_steady() {
+    for (nth, late) in (13..20).flat_map(|nth| [0, 50, 90].map(|late| (nth, late))) {
+        assert!(is_blocked_after_a_dip(nth, late), "turn {nth} is {late} ms late");
+    }
+}

@@ -10,10 +10,15 @@ type Path = (u16, u64, &'static [u64]);
 
 /// How often a packet counts on each path. Sources from 10 up are on another line card.
 fn times_counted(paths: &[Path], count_egress: bool) -> Vec<usize> {
+    times_counted_after(paths, paths, count_egress)
+}
+
+/// The same, when the switch had the paths `before` until a good second earlier.
+fn times_counted_after(before: &[Path], paths: &[Path], count_egress: bool) -> Vec<usize> {
     let (mut rig, router, mut numbers) = (Rig::new([]), Router::new(Format::Sflow), [0; 2]);
     rig.configure_at(router.source, |it| it.count_egress = count_egress);
     for now in (500..3_000).step_by(10) {
-        for (path, &(input, output, sources)) in paths.iter().enumerate() {
+        for (path, &(input, output, sources)) in if now < 900 { before } else { paths }.iter().enumerate() {
             for &source in sources {
                 let (card, uptime_ms) = (usize::from(source >= 10), (router.uptime + now) as u32);
                 let (domain, sequence, sampled_at) = (card as u32, numbers[card], Some((source, output)));
@@ -55,4 +60,11 @@ fn members_and_trunks_that_sample_on_the_way_in_all_count() {
     for paths in [members, trunks, one_source_for_all] {
         assert_eq!(times_counted(paths, false), vec![1; paths.len()], "{paths:?}");
     }
+}
+
+#[test]
+fn members_count_within_a_second_of_taking_over_from_their_bundle() {
+    let members: &[Path] = &[(100, 200, &[1]), (100, 300, &[1])];
+    assert_eq!(times_counted_after(&[(100, 200, &[100])], members, false), [1, 1]);
+    assert_eq!(times_counted(&[(1, 901, &[1, 12]), (1, 902, &[1, 12])], false), [1, 1]);
 }
