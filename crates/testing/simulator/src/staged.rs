@@ -184,11 +184,13 @@ fn known_issue_a_controller_on_an_old_disk_serves_saved_minutes() {
     assert_holds(500_085, &faults);
 }
 
-/// A collector restarts on a slow disk, and loses power again before it has closed its first window.
+/// A collector restarts on a slow disk, and loses power again before it has closed its first window. That moment is
+/// brief, so each round dies at another.
 #[test]
 #[should_panic(expected = "P2: a window settles within 4 s")]
 fn known_issue_a_window_settles_in_time_though_a_collector_dies_twice() {
-    let faults = [20.0, 35.0, 50.0, 65.0, 80.0].map(|at| {
+    let rounds = [(20.0, 4.649), (35.0, 4.949), (50.0, 5.249), (65.0, 5.549), (80.0, 5.849)];
+    let faults = rounds.map(|(at, dies)| {
         [
             (
                 at - 2.251,
@@ -196,7 +198,7 @@ fn known_issue_a_window_settles_in_time_though_a_collector_dies_twice() {
                 Fault::SlowDisk("collector-1".into(), std::time::Duration::from_millis(963)),
             ),
             (at - 1.771, at + 0.296, crash("collector-1", Disk::Intact)),
-            (at + 5.249, at + 8.512, crash("collector-1", Disk::Torn)),
+            (at + dies, at + 8.512, crash("collector-1", Disk::Torn)),
         ]
     });
     assert_holds(2_000_500_128, faults.as_flattened());
