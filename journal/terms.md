@@ -31,3 +31,7 @@ A router polices each FlowSpec route by itself, so a limit on five protocols pas
 An nftables edge counted all ending orders together, and any change to the rule voided the count, so orders that ended seconds apart left a gap. Each now has its own counter, named for its match and the rule's automatic matches. Putting the last order to end first in the chain was the plan, and needs each order's end at the edge. It proved needless: when the first order ends, all that have notice are judged, and whichever counted the flood hits it.
 
 A rate limit that is more lenient than the row answers no flood, so its end was never looked at, though it hides a flood as well as a drop does. It now hands its flood on too. With a posted counter it does not if any match that stays may have met that flood, since its traffic would come to be dropped.
+
+## A fix that was lost on the way
+
+Moving the ledger's test of an alert into the policy dropped its condition that a blackhole stops everything only where every edge can blackhole. A flood that passed an nftables edge was again not reported. Only a timed script held that, and CI leaves those out, so `a_blackhole_answers_another_protocols_alert_only_if` now holds it too.

@@ -233,7 +233,7 @@ mod tests {
                     let rows = plan.customers.rows().iter().filter(|it| it.prefix.contains(&host) && target.contains(&it.prefix));
                     let is_own = rows.into_iter().all(|it| it.customer == permit.row.customer);
                     let is_due = is_own && plan.policy.never_block.touching(host).is_empty();
-                    prop_assert_eq!(!crate::matches_at(&ordered, host).is_empty(), is_due);
+                    prop_assert_eq!(!crate::matches_at(&ordered, host, Abilities::ALL.kinds).is_empty(), is_due);
                     prop_assert_eq!(crate::is_spared(&crate::untouched(&ordered), host), !is_due);
                 }
             }

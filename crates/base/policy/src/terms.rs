@@ -6,7 +6,7 @@
 
 use std::net::IpAddr;
 
-use floodwall_model::{Abilities, Filter, Match, Mitigation, Packet};
+use floodwall_model::{Abilities, EdgeKinds, Filter, Match, Mitigation, Packet};
 use ipnet::IpNet;
 
 use crate::{Guard, is_spared, remainder, touching};
@@ -84,11 +84,18 @@ pub fn step(filter: &Filter, guard: &Guard, abilities: Abilities) -> Option<Term
     }
 }
 
-/// The matches by which a filter acts at every address of a range. Under a blackhole, that is all traffic.
-pub fn matches_at(filter: &Filter, range: IpNet) -> Vec<Match> {
+/// The matches by which a filter acts at every address of a range. Under a blackhole that is all traffic, unless one of the
+/// edges only filters: a rule stops only what it stops at the weakest.
+pub fn matches_at(filter: &Filter, range: IpNet, edges: EdgeKinds) -> Vec<Match> {
     match filter.reach() {
         _ if !filter.target.contains(&range) => Vec::new(),
-        _ if touching(&filter.except, range).is_empty() => filter.shown_matches(),
+        _ if touching(&filter.except, range).is_empty() => {
+            if edges.only_filtering {
+                filter.matches().collect()
+            } else {
+                filter.shown_matches()
+            }
+        }
         Some(reach) if touching(&untouched(filter), range).is_empty() => reach.matches.clone(),
         _ => Vec::new(),
     }

@@ -76,7 +76,8 @@ pub(crate) fn overrides(
                 target: rule.target(),
                 limited,
                 action: it.action,
-                is_whole: it.holds(limited) && policy::matches_at(&rule.filter, target).contains(&it),
+                is_whole: it.holds(limited)
+                    && policy::matches_at(&rule.filter, target, ledger.abilities().kinds).contains(&it),
             })
         });
         all.min_by_key(|it| (!it.is_whole, it.action.allowed_bps()))

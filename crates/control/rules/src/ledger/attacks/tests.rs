@@ -218,6 +218,20 @@ fn an_alert_is_answered_while_its_specimens_show_that_a_wider_rules_finer_match_
 }
 
 #[test]
+fn a_blackhole_answers_another_protocols_alert_only_if_no_edge_goes_on_filtering() {
+    for only_filtering in [false, true] {
+        let mut log = Log::new();
+        let kinds = floodwall_model::EdgeKinds { real: true, simulated: false, only_filtering };
+        log.apply(&Command::Abilities(floodwall_model::Abilities { kinds, ..Default::default() }));
+        log.block(SUBNET, Class::Udp.into(), Action::Drop);
+        let rule = log.ledger.rules.get_mut(&SUBNET.parse().unwrap()).unwrap();
+        Arc::make_mut(rule).filter.mitigation = floodwall_model::Mitigation::Blackhole;
+        log.after(1).alert(Class::Tcp, 0);
+        assert_eq!(log.ledger.unanswered(), usize::from(only_filtering));
+    }
+}
+
+#[test]
 fn a_rate_limit_stays_on_record_however_often_its_rule_changes() {
     let mut log = Log::new();
     for turn in 0..100 {
