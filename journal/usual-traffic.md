@@ -53,6 +53,8 @@ A ramp that is slower than the profile, or than chance lets a plateau show, send
 
 Recalled windows are gone. So if every collector of a target loses its disk just as a flood begins that is under the limit by itself, the rule goes by which kinds are unusual.
 
+The final check of 0.7.0 once saw a rule drop a host's steady UDP behind a flow cache, on an overloaded machine. That was never traced. Seven runs of `detect/flow_cache_rule_takes_innocent_protocol` with the profile, on a machine at three to four times its cores' load, had it in none of 56 filters.
+
 `steady.rs` stays. It keeps a probe in the last ten seconds from making a flood inseparable, and the profile cannot tell that probe from a new service.
 
 The `alarm` crate was meant to shrink, and grew by about 500 lines. The stand-ins and the plain watches that went were shorter than the profile, its reader and borrowing together.
