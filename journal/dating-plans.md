@@ -28,6 +28,9 @@ the one that replaces its machines.
 The ledger, the tenure of rows and the customers' ids follow a plan when it is dated. Files are judged against the newest plan, dated or not, and a reload is answered once it has its date.
 One date serves all the plans that wait, and only the last of them reaches the nodes. Many changes a second can so share a plan.
 
+At first the new customers were found between the last dated plan and the last that waited. An independent check removed a customer and put it back within one date, and its token lived on.
+Each waiting plan now notes its own new customers as it is committed, and a date takes all of them.
+
 The design named a lead of three seconds. It stays at six, so that a date which the next leader must commit still comes in time, and costs no window.
 
 ## Measured

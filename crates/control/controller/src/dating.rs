@@ -45,8 +45,8 @@ pub(crate) enum Cause {
 pub(crate) struct Waiting {
     pub(crate) plan: Arc<Plan>,
     pub(crate) cause: Cause,
-    /// The customers that had no prefix before it, and have not left.
-    pub(crate) rested: BTreeSet<String>,
+    /// The names that it gives to new customers. They stay given if it gives way to a later plan.
+    pub(crate) newcomers: BTreeSet<String>,
 }
 
 impl Waiting {
@@ -54,7 +54,7 @@ impl Waiting {
         Self {
             plan: Plan { from: earliest(&plan, cause, at), ..plan }.into(),
             cause,
-            rested: BTreeSet::new(),
+            newcomers: BTreeSet::new(),
         }
     }
 

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::dating::{Cause, Waiting};
 use crate::files::{Base, Draft, PackedTexts, Route};
 use crate::holding::Holders;
-use crate::tenure::Tenure;
+use crate::tenure::{Tenure, newcomers_between};
 
 /// A plan is kept while a window this recent was counted under it.
 const KEEP_SECONDS: Epoch = 300;
@@ -371,8 +371,8 @@ impl Registry {
             self.retired.extend(leaving);
             self.retired.retain(|name, _| !staying.contains(name));
             self.adopt(plan, meaning, if route == Route::Start { Cause::Start } else { Cause::Reload }, at);
-            if let Some(waiting) = self.waiting.last_mut() {
-                waiting.rested = rested;
+            if let Some((waiting, before)) = self.waiting.last_mut().zip(before) {
+                waiting.newcomers = &newcomers_between(&before, &waiting.plan) - &rested;
             }
         }
         self.edits.clear();
@@ -429,12 +429,13 @@ impl Registry {
         let from = last.date(promised.from, before.from, at);
         let mut plan = Plan { from, ..Arc::unwrap_or_clone(last.plan) }.following(&before);
         self.tenure.note(&before, &plan);
-        let mut names = self.tenure.newcomers(&before, &plan);
-        names.retain(|name, _| {
-            let has_rows = |it: &&Waiting| it.plan.customers.has_customer(name);
-            !batch.iter().find(has_rows).map_or(&last.rested, |it| &it.rested).contains(name)
-        });
-        names.values_mut().for_each(|since| *since = restored_in.max(*since));
+        let newcomers = batch.into_iter().flat_map(|it| it.newcomers).chain(last.newcomers);
+        let mut names = self.tenure.free_since(newcomers);
+        // A name that was taken away and given again in one batch has never left the rows.
+        let present = if names.is_empty() { BTreeSet::new() } else { before.customers.names() };
+        for (name, since) in &mut names {
+            *since = restored_in.max(if present.contains(&**name) { from } else { *since });
+        }
         self.holders.give(&names, &mut plan, at);
         plans.push(plan.into());
         plans.forget_before(at.epoch() - KEEP_SECONDS);
@@ -446,7 +447,7 @@ impl Registry {
         let Some(before) = self.newest() else { return BTreeSet::new() };
         let (resting, after) = (self.holders.resting(), draft.plan.customers.names());
         let present = before.customers.names().into_iter().chain(resting.iter().map(String::as_str));
-        let renewed = crate::tenure::newcomers_between(before, &draft.plan);
+        let renewed = newcomers_between(before, &draft.plan);
         let ends = |name: &&str| match after.contains(name) {
             true => renewed.contains(*name) && !resting.contains(*name),
             false => !draft.rowless.contains(*name),

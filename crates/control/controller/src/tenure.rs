@@ -56,17 +56,17 @@ impl Change {
     fn between(before: &Plan, after: &Plan) -> Self {
         Self { from: after.from, added: only_in(after, before), removed: only_in(before, after) }
     }
-
-    fn newcomers(&self, after: &Plan) -> BTreeSet<String> {
-        let mut rows = HashMap::<_, usize>::from_iter(self.added.iter().map(|(name, _)| (&**name, 0)));
-        rows_of(after).for_each(|(name, _)| rows.get_mut(name).into_iter().for_each(|count| *count += 1));
-        newcomers(&self.added, &self.removed, |name| rows[name]).into_iter().map(String::from).collect()
-    }
 }
 
-/// The names that would keep none of their addresses from one plan to the other, or had none.
+/// The names that keep none of their addresses from one plan to the other, or had none.
 pub(crate) fn newcomers_between(before: &Plan, after: &Plan) -> BTreeSet<String> {
-    Change::between(before, after).newcomers(after)
+    if rows_of(before).eq(rows_of(after)) {
+        return BTreeSet::new();
+    }
+    let Change { added, removed, .. } = Change::between(before, after);
+    let mut rows = HashMap::<_, usize>::from_iter(added.iter().map(|(name, _)| (&**name, 0)));
+    rows_of(after).for_each(|(name, _)| rows.get_mut(name).into_iter().for_each(|count| *count += 1));
+    newcomers(&added, &removed, |name| rows[name]).into_iter().map(String::from).collect()
 }
 
 impl Tenure {
@@ -91,16 +91,12 @@ impl Tenure {
         }
     }
 
-    /// The names that a plan, which has been noted, gives to new customers. Each has the second from which it is known to
-    /// have been nobody else's.
-    pub(crate) fn newcomers(&self, before: &Plan, after: &Plan) -> BTreeMap<String, Epoch> {
-        if rows_of(before).eq(rows_of(after)) {
-            return BTreeMap::new();
+    /// For each name, the second from which no noted row has lost it.
+    pub(crate) fn free_since(&self, names: impl Iterator<Item = String>) -> BTreeMap<String, Epoch> {
+        let mut found = BTreeMap::from_iter(names.map(|name| (name, self.known_from)));
+        if found.is_empty() {
+            return found;
         }
-        // Its change is the last, unless that was too large to keep.
-        let change = self.changes.back().cloned().unwrap_or_else(|| Change::between(before, after).into());
-        let mut found =
-            BTreeMap::from_iter(change.newcomers(after).into_iter().map(|name| (name, self.known_from)));
         for change in &self.changes {
             for (name, _) in &change.removed {
                 found.get_mut(name).into_iter().for_each(|since| *since = change.from.max(*since));

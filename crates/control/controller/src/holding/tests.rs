@@ -104,3 +104,16 @@ fn what_an_earlier_release_stored_is_kept_through_a_restore_unless_the_backup_ma
         assert!(shows(&state, 2460, state.registry.dated().unwrap().customers.id_of("acme")));
     }
 }
+
+#[test]
+fn changes_that_wait_for_one_date_keep_or_end_a_customer_as_they_would_one_by_one() {
+    let both = format!("{FIRST}\n{OTHER}");
+    for (between, last, is_kept) in [("", FIRST, false), (OTHER, FIRST, false), (&*both, OTHER, true)] {
+        let mut state = State::default();
+        let first = reload(&mut state, 600, FIRST);
+        commit(&mut state, 1200, between);
+        assert_eq!(first == reload(&mut state, 1200, last), is_kept, "{between:?}");
+        let since = if is_kept { 0 } else { state.registry.dated().unwrap().from };
+        assert_eq!(state.registry.holders.holding_of("acme").since, since, "{between:?}");
+    }
+}
