@@ -6,7 +6,7 @@
 
 **What changed.**
 
-- The release build has the processor first, and the scripts start as soon as it ends, four to a core. Compilers and tests in simulated time run beside them under `nice`.
+- The release build has the processor first, and the long scripts start as soon as it ends. Compilers and tests in simulated time run beside them under `nice`. The short scripts follow the tests, three to a core.
 - nextest runs all binaries' tests side by side.
 - The earlier releases are built once and kept. On a fresh machine the scripts wait for them.
 - A script's files are in memory, since the debug build's writes could stall its nodes' syncs.
@@ -20,5 +20,9 @@
 | Watch every thread that sends datagrams, and end the script before a late one leaves. | Chosen, in `regressions/rigs/pace.py`. No verdict exists yet, so none is discarded. |
 
 The third start of a script is not watched. So a machine that stalls all the time gets the verdicts that it got before, and cannot make a run endless.
+
+**What failed.** The first version started 128 scripts in one moment, and ran them all beside the tests. Its heavy work was over after 15 minutes, but the load reached 420. Routers were held up 125 times, and three scripts were wrong because their nodes or routers were starved. `nice` does not protect a script from 127 others. So scripts now start 0.3 s apart, and the short ones wait.
+
+**What the watch misses.** It sees a router that wakes late, and not one that is slow while it runs. An independent check also noted that a script which is ended may already have met a rare fault that it had not yet reported.
 
 **Not done.** The ten-minute scripts could run their clusters in fast time and give the recorded metrics to `promtool`. They would then no longer meet a real Prometheus, so they were kept.

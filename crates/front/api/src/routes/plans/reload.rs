@@ -197,7 +197,7 @@ async fn check_routers(api: &Api, draft: &Draft) -> Result<(), Error> {
 
 pub(super) fn unconfirmed(removal: &str) -> Error {
     Error::Refused(format!(
-        "{removal}; check that it is whole, and confirm it with `--allow-removal` (`?allow_removal=true`)"
+        "{removal}; if that is what you mean, confirm it with `--allow-removal` (`?allow_removal=true`)"
     ))
 }
 

@@ -88,7 +88,7 @@ export async function textOf(file) {
 /** What a dialog needs to have a doubtful file confirmed. @param {string | null} removal why it is doubted */
 export const removalFields = (removal) =>
   removal && [
-    h("p.empty.warn", null, `Check that it is whole: ${removal}.`),
+    h("p.empty.warn", null, `Check that this is what you mean: ${removal}.`),
     h("label", null, h("input", { type: "checkbox", name: "removal", required: true }), "Remove them"),
   ];
 
