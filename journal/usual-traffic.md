@@ -20,6 +20,8 @@ A replica adds the periods up (`detector/usual.rs`). It leaves out those under a
 | Two thirds of the last plateau and a third of the older half | A new service then seemed to have risen by half, and was hit in 3 of 20 runs. |
 | **The last plateau alone** | It was hit in none of 20. |
 
+Chance can make the end of a very slow rise look flat. At 1% a second beside a service at 0.7, 4 of 60 rules then took the whole protocol. A plateau must now be under 0.85 times the limit, and none of those 60 does. The table below is from before that.
+
 A flood counted as slow if it had added less than half to the traffic of 2 to 10 s before. At 5% a second that was a toss-up, and the service was hit in 6 of 20 runs. Comparing with the last 2 s as well made that none.
 
 The same check found that a subnet's profile lacked all the traffic of a host with an order. Only what the order hits is left out now.
@@ -48,6 +50,8 @@ The cost was taken from one collector at its share of half the carrier, with `fl
 Thirty collectors then take 220 to 245 MiB more, or about 4% of the cluster's 5,600. The database's cache could have added 4 MiB to each, so the file is closed between writes. By `perf`, the profile's functions took 0.3% of a collector's time, before that change.
 
 ## What remains
+
+In one of those 60 runs, a first match with a wide range of lengths hit 18% of the service, and hidden drops kept it so. `known_issue_a_very_slow_flood_never_costs_a_heavier_service_anything` shows it.
 
 A ramp that is slower than the profile, or than chance lets a plateau show, sends what a growing service does. A flood that stays under the limit for over half of the known time sends what a service does.
 

@@ -27,6 +27,8 @@ const DEVIATIONS: f32 = 2.0;
 const PLATEAU: (usize, f32) = (4, 200.0);
 /// Its newer half is over its older one by no more than so many standard deviations.
 const FLAT: f32 = 0.5;
+/// Its load is under this. Chance can make the end of a very slow rise look flat, which would make nearly all of the flood usual.
+const HIGHEST: f32 = 0.85;
 
 /// By collector.
 #[derive(Clone, Default)]
@@ -96,7 +98,8 @@ impl Wholes {
             let half = half.unwrap_or(end / 2);
             let (start, middle) = (end - 2 * half, end - half);
             let rise = sum(1, middle, end) - sum(1, start, middle);
-            (rise <= FLAT * sum(2, start, end).sqrt()).then(|| &periods[start..end])
+            let is_low = sum(1, start, end) < HIGHEST * (end - start) as f32;
+            (is_low && rise <= FLAT * sum(2, start, end).sqrt()).then(|| &periods[start..end])
         })
     }
 }
