@@ -154,9 +154,9 @@ class Checker(Tally):
 
     def plans(self):
         last = self.ok("plans")[-1]["answer"]
-        self.starts, start = [], 0
+        self.starts = []
         for plan in last["plans"][::-1]:
-            start = max(start, plan["at"] // 1000 + 6) if plan["version"] > 1 else 0
+            start = self.start_of(plan["version"])
             rows = [line.split(",")[:2] for line in self.plan_texts.get(plan["version"], "").splitlines()[1:]]
             self.starts.append((start, plan["version"], sorted(((ipaddress.ip_network(prefix), name) for name, prefix in rows), key=lambda row: -row[0].prefixlen)))
 

@@ -105,7 +105,7 @@ def judge(case):
     with tempfile.TemporaryDirectory() as folder:
         with open(f"{folder}/{name}.jsonl", "w") as out:
             out.writelines(json.dumps(it) + "\n" for it in lines)
-        for path in glob.glob(os.path.abspath(sys.argv[1]) + "/*.json*"):
+        for path in glob.glob(os.path.abspath(sys.argv[1]) + "/*.*"):
             if not path.endswith(f"/{name}.jsonl"):
                 os.symlink(path, f"{folder}/{os.path.basename(path)}")
         done = subprocess.run([sys.executable, check.__file__, folder], capture_output=True, text=True)

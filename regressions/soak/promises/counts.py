@@ -19,10 +19,9 @@ from .tally import NEVER, ZERO, add, vector
 
 class Counts(Record):
     def plans(self):
-        self.starts, start = [], 0
-        given = {call["answer"]["version"]: call["answer"]["from"] for call in self.ok("plans")}
+        self.starts = []
         for plan in self.ok("plans")[-1]["answer"]["plans"][::-1]:
-            start = given.get(plan["version"], max(start, plan["at"] // 1000 + 6)) if plan["version"] > 1 else 0
+            start = self.start_of(plan["version"])
             self.starts.append((start, plan["version"], sorted(((ipaddress.ip_network(prefix), name) for name, prefix in self.rows_of(plan["version"])), key=lambda row: -row[0].prefixlen)))
 
         limits = {call["tag"]: call["limit"] for call in self.calls if call["op"] == "set-plan" and "limit" in call}

@@ -1,9 +1,21 @@
 """What the checkers of all loads share: reading a record, and counting what held and what did not."""
 
 import collections
+import glob
 import json
+import re
 
 NEVER, ZERO = float("inf"), (0, 0, 0)
+
+
+def plan_dates(folder: str) -> dict[int, int]:
+    """The second in which each plan takes effect, by its version, as the nodes logged it. A revision's own time does not say."""
+    dates = {}
+    for path in glob.glob(folder + "/*.log"):
+        with open(path, errors="replace") as file:
+            found = re.findall(r"(?:plan committed|plans received) version=(\d+) from=(\d+)", file.read())
+        dates |= {int(version): int(start) for version, start in found}
+    return dates
 
 
 def load(folder, name):
@@ -23,10 +35,16 @@ class Tally:
     def __init__(self, folder):
         with open(folder + "/run.json") as file:
             self.run = json.load(file)
+        self.dates = plan_dates(folder)
         self.begin, self.faults = self.run["begin"], load(folder, "faults")
         self.calls = sorted(load(folder, "clients-ledger") + load(folder, "clients-traffic"), key=lambda call: call["sent"])
         self.suppressions, self.acks, self.times = collections.defaultdict(list), [], []
         self.checked, self.breaches = collections.Counter(), collections.defaultdict(list)
+
+    def start_of(self, version: int) -> int:
+        """A revision that no node got changed only notes, or gave way to the next plan."""
+        later = [it for it in self.dates if it >= version]
+        return 0 if version == 1 else self.dates[min(later)] if later else max(self.dates.values())
 
     def ok(self, *ops):
         return [call for call in self.calls if call["op"] in ops and call["code"] == 200]
