@@ -95,10 +95,12 @@ pub(super) async fn list(
         if privilege == Privilege::Admin { api.controller.folder_tokens() } else { Vec::new() };
     let plans = api.controller.registry(|registry| {
         let newest = registry.newest()?;
+        // One that waits for its date is not in effect yet, however long it has waited.
+        let is_dated = registry.dated()?.version == newest.version;
         Some(Plans {
             version: registry.version(),
             digest: digest_text(registry.digest()),
-            from: newest.from,
+            from: if is_dated { newest.from } else { newest.from.max(api.controller.now().epoch() + 1) },
             rows: newest.customers.rows().len(),
             policy: newest.policy.clone(),
             ignored_files: registry.ignored().cloned().collect(),
