@@ -20,7 +20,7 @@ A replica adds the periods up (`detector/usual.rs`). It leaves out those under a
 | Two thirds of the last plateau and a third of the older half | A new service then seemed to have risen by half, and was hit in 3 of 20 runs. |
 | **The last plateau alone** | It was hit in none of 20. |
 
-Chance can make the end of a very slow rise look flat. At 1% a second beside a service at 0.7, 4 of 60 rules then took the whole protocol. A plateau must now be under 0.85 times the limit, and none of those 60 does. The table below is from before that.
+Chance can make the end of a very slow rise look flat. At 1% a second beside a service at 0.7, 4 of 60 rules then took the whole protocol. A plateau must now be under 0.85 times the limit, and none of those 60 does.
 
 A flood counted as slow if it had added less than half to the traffic of 2 to 10 s before. At 5% a second that was a toss-up, and the service was hit in 6 of 20 runs. Comparing with the last 2 s as well made that none.
 
@@ -33,7 +33,7 @@ The same check found that a subnet's profile lacked all the traffic of a host wi
 | case | 0.7.0 | with 8 s known | with 120 s known |
 | --- | --- | --- | --- |
 | a ramp of 2% of the limit a second | 17, 3 | 0, 0 | 0, 0 |
-| 1% a second, beside a service at 0.7 | 6, 2 | 1, 1 | 2, 0 |
+| 1% a second, beside a service at 0.7 | 6, 2 | 1, 1 | 1, 0 |
 | 5% a second | not run | 2, 0 | 0, 0 |
 | 10% a second | not run | 1, 0 | 0, 0 |
 | a service that has just begun or grown, before a sudden flood | not run | 0, 0 | 0, 0 |
@@ -52,6 +52,8 @@ Thirty collectors then take 220 to 245 MiB more, or about 4% of the cluster's 5,
 ## What remains
 
 In one of those 60 runs, a first match with a wide range of lengths hit 18% of the service, and hidden drops kept it so. `known_issue_a_very_slow_flood_never_costs_a_heavier_service_anything` shows it.
+
+With only 8 s of past, the profile has one or two periods from before a ramp. The table has what that costs, and `known_issue_a_slow_flood_is_parted_from_its_service_though_the_collectors_have_just_started` shows it.
 
 A ramp that is slower than the profile, or than chance lets a plateau show, sends what a growing service does. A flood that stays under the limit for over half of the known time sends what a service does.
 
