@@ -8,12 +8,12 @@ In four cases a flood passed an installed rule, because its records equal those 
 | --- | --- | --- | --- |
 | Several sampled packets whose only flag is SYN | packets with no flag | The signature `syn` is `tcp flags !ack`, and no flag of a union is believed. | A rule for the whole signature drops bare resets. |
 | IPv6 from pmacct's `nfprobe` | an authentication header, which an edge takes for the protocol | It takes `other` too. | One more route. |
-| UDP in NetFlow v5 | later fragments under their datagram's ports | A match on ports brings one on fragments. | One more route for each. |
+| NetFlow v5 with no interface and no next hop, as pmacct's is | later fragments under their datagram's ports | A match on ports brings one on fragments. | One more route for each. |
 | A mean length inside a host's match | packets on both sides of that range | Once such records are over the limit of the subnet or row, the rules inside it lose their lengths. | Those hosts may lose their service. |
 
 ## The options
 
-These were compared by reasoning, and only the chosen ones were built.
+**NetFlow v5.** The first version doubted all UDP in it. The checker's `signatures` then failed, since every reflection behind any v5 router also got `fragment`. Routers name their interfaces, and a probe does not.
 
 **Flags.** Doubting a union while `syn` stays narrow gives every SYN flood in flows of several packets all of TCP as its coarse form. That [had been tried and undone](bugs/sampled-syn-flood-took-all-tcp.md). Doubting it only in finer matches leaves rows with `filter = protocol` open.
 The wider signature has neither fault, and removes a bit from the shape. The search counts the usual bare resets as part of what the signature hits, so a flood of single SYNs still gets a match that spares them.
@@ -24,4 +24,4 @@ Each wider target has a leaky bucket of them. It overflows after one second at t
 ## What remains
 
 A sum's tag has no bit left to say that a record may be in another protocol, so only specimens say it. A row with `filter = protocol` has none, and gets `other` only when its edges' counters show the miss.
-TCP in NetFlow v5 is not doubted for small fragments. No signature holds TCP's fragments, so that would have made whole kinds of most SYN floods' matches behind every v5 router.
+pmacct that is set to give an interface in NetFlow v5 passes for a router.

@@ -131,10 +131,10 @@ def softflowd(cluster, rate=1):
                    cluster.nodes["collector-0"]["flows"], *sampling, *["-v", "9", "-B", "16000000", "-t", "maxlife=1", "-t", "expint=1"])
 
 
-def pmacct(cluster, program="pmacctd", source="pcap_interface: outside"):
+def pmacct(cluster, program="pmacctd", source="pcap_interface: outside", version=10):
     """The manual's file, without its sampling."""
     with open(cluster.root + "/pmacct.conf", "w") as out:
-        out.write(f"{source}\nplugins: nfprobe\nnfprobe_receiver: {cluster.nodes['collector-0']['flows']}\nnfprobe_version: 10\n"
+        out.write(f"{source}\nplugins: nfprobe\nnfprobe_receiver: {cluster.nodes['collector-0']['flows']}\nnfprobe_version: {version}\n"
                   "nfprobe_timeouts: maxlife=1:expint=1:general=1:tcp=1:tcp.rst=1:tcp.fin=1:udp=1:icmp=1\n")
     return Program(cluster, program, "-f", cluster.root + "/pmacct.conf")
 

@@ -2,7 +2,7 @@
 and reports every fragment under its datagram's ports. The edge is GoBGP, whose router is judged by the routes that it holds.
 
 Right: what the routes leave is under the limit. In the control, the fragments are of 1,500 bytes.
-With NFT=1 the edge is nftables, with SYN=1 the datagrams are SYNs, and RATE sets the sampling."""
+With NFT=1 the edge is nftables, with SYN=1 the datagrams are SYNs, RATE sets the sampling, and VERSION=5 the format."""
 import itertools
 
 from packets_rig import *
@@ -28,7 +28,7 @@ cluster = Cluster(f"customer,prefix,host_pps\nacme,198.18.0.0/16,{LIMIT // 2}\n"
 line, (_, peer), packets, passed = Line(), cluster.gobgp(), flood(), collections.Counter()
 with cluster:
     need(lambda: peer.is_up, 30, "the session")
-    pmacct(cluster, source=f"pcap_interface: outside\nsampling_rate: {os.environ.get('RATE', 10)}")
+    pmacct(cluster, source=f"pcap_interface: outside\nsampling_rate: {os.environ.get('RATE', 10)}", version=os.environ.get("VERSION", "10"))
     for _, elapsed in rig.ticks(55):
         hostile = list(itertools.islice(packets, 100 * (elapsed >= 15)))
         came = line.send([usual() for _ in range(6)] + hostile)[FLOOD]

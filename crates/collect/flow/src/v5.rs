@@ -49,6 +49,8 @@ fn record(bytes: &[u8; RECORD_LEN], sampling_rate: Option<NonZeroU32>) -> Record
     let u32_at = |at| u32::from_be_bytes(four(at));
     let u16_at = |at: usize| u16::from_be_bytes([bytes[at], bytes[at + 1]]);
     let (src_port, dst_port, protocol) = (u16_at(32), u16_at(34), bytes[38]);
+    // pmacct has no template here to be known by, but only a probe gives no next hop and no interface.
+    let is_from_probe = bytes[8..16] == [0; 8];
     Record {
         src: four(0).into(),
         dst: four(4).into(),
@@ -57,8 +59,7 @@ fn record(bytes: &[u8; RECORD_LEN], sampling_rate: Option<NonZeroU32>) -> Record
         packets: u32_at(16).into(),
         bytes: u32_at(20).into(),
         ip_length: 0,
-        // With no template, nothing tells pmacct from a router that gives UDP's later fragments no ports.
-        given: Given::PORTS.and(Given::IP_BYTES).and(Given::DATAGRAMS_PORTS.when(protocol == 17)),
+        given: Given::PORTS.and(Given::IP_BYTES).and(Given::DATAGRAMS_PORTS.when(is_from_probe)),
         times: FlowTimes::Uptime { start_ms: u32_at(24), end_ms: u32_at(28) },
         lacks: None,
         src_port,
