@@ -107,6 +107,12 @@ impl Samples {
         self.ratio_against(protected_load(self.bounded_worth(limit)), limit, seconds)
     }
 
+    /// The same against the [`YEARLY`] load, which is the least that a proof needs.
+    #[inline]
+    pub fn yearly_ratio(self, limit: f64, seconds: f64) -> f64 {
+        self.ratio_against(load_at(&YEARLY, self.bounded_worth(limit)), limit, seconds)
+    }
+
     /// Such a ratio as it counts towards the [`THRESHOLD`] in a span of this length. It falls short of that unless the span is
     /// unlikely from every kind of innocent traffic.
     #[inline]

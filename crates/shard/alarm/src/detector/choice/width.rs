@@ -256,5 +256,9 @@ fn is_on_course(sum: Amount, [lasted, seen]: [f64; 2], units: [f64; 2], is_early
     // What is at its limit already needs only a cache's first records to be twice that.
     let load = by_then.load(units) / time;
     let more = if is_early { (2.0 / load).max(1.0) } else { 1.0 };
-    load * more > 1.0 && evidence(by_then * more, units, time) >= chance::THRESHOLD
+    // While the deadline is over a second away, a cache may yet add to it, and the least test will do.
+    let least = |unit: usize| (by_then * more).0[unit].yearly_ratio(units[unit], time);
+    let evidence =
+        if time > DEADLINE { evidence(by_then * more, units, time) } else { least(0).max(least(1)) };
+    load * more > 1.0 && evidence >= chance::THRESHOLD
 }
