@@ -65,5 +65,6 @@ It now draws the likelier spans more often. At a load where plain counting works
 ## What went wrong on the way
 
 - **Slack counted as time.** A span of 6 s with a second of slack surely holds only 5 s of a flood, and was tested against 6 s of the limit. By calculation that delays a weak flood by more than its slack may. The mean slack of the span's packets is now taken off, in that test alone.
+- **Hosts lost their benefit of the doubt.** Ten hosts with half of each flood in a flow cache no longer seemed on course for rules of their own, and `detect/host_floods_half_cached_block_subnet` got a subnet blocked in 4 of 5 runs. While the deadline is over a second away, the old test now decides that, and 4 of 4 runs were right.
 - **The choice of classes still took 0.75 times for innocent.** It now takes the protected load. That mended two seeds in which a server's own TCP was taken, just after all collectors had restarted.
 - **A later proof let the search for the onset invent a past.** With the real past lost, it called the flood's first second usual, and chose between two classes on even odds. The onset now stays at the start of the proving span there. With both changes, TCP is taken in 0 of 3,000 such runs, against 4 before.

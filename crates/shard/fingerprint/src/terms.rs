@@ -178,10 +178,17 @@ impl Maker<'_> {
         kept
     }
 
-    /// Ranges of ports may also stop short of the blocks that hold the service's.
+    /// Ranges of ports may also stop short of the blocks that hold the service's, and ranges of lengths short of its SYNs.
     fn edges(&self, field: Field) -> Vec<u64> {
         if field == Field::Length {
-            return LENGTHS.into();
+            let of_syns = |cells: &Cells, all: Bits| {
+                let syns = all & cells.with(Field::Flags, |flags| flags as u8 & TcpFlags::SYN.set != 0);
+                cells.values(field, syns).into_iter().dedup().collect_vec()
+            };
+            let is_varied = of_syns(self.now, self.whole.now).len() > SUPPORT as usize;
+            let spared =
+                of_syns(self.usual, self.whole.usual).into_iter().take(if is_varied { 4 } else { 0 });
+            return spared.flat_map(|it| [it, it + 1]).chain(LENGTHS).sorted_unstable().dedup().collect();
         }
         let used = self.usual.values(field, self.whole.usual);
         let counts = used.iter().copied().dedup_with_count();
