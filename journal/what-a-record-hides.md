@@ -16,7 +16,9 @@ In four cases a flood passed an installed rule, because its records equal those 
 **NetFlow v5.** The first version doubted all UDP in it. The checker's `signatures` then failed, since every reflection behind any v5 router also got `fragment`. Routers name their interfaces, and a probe does not.
 
 **Flags.** Doubting a union while `syn` stays narrow gives every SYN flood in flows of several packets all of TCP as its coarse form. That [had been tried and undone](bugs/sampled-syn-flood-took-all-tcp.md). Doubting it only in finer matches leaves rows with `filter = protocol` open.
-The wider signature has neither fault, and removes a bit from the shape. The search counts the usual bare resets as part of what the signature hits, so a flood of single SYNs still gets a match that spares them.
+The wider signature has neither fault, and removes a bit from the shape. A flood of single SYNs still gets a finer match that spares bare resets.
+
+The first version widened the match and left the class. An independent check then found that bare resets counted twice, once as exported and once as dropped, which held a rule for good (`edges/resets_count_twice`). Counting them apart at the edge did not help. The class is now what its match hits, so `syn_pps` counts them too.
 
 **Means.** [Two earlier attempts](bugs/mean-lengths-hide-a-carpet.md) counted such records as evidence against the subnet, which blocked the neighbours of floods that were in fact stopped. Widening only the hosts that have rules costs no neighbour anything.
 Each wider target has a leaky bucket of them. It overflows after one second at the limit, plus the length of the flows, since a cache sends all of a flow at once.

@@ -68,7 +68,7 @@ pub enum Class {
     Gre,
     Esp,
     Other,
-    /// TCP with SYN and without ACK.
+    /// TCP without ACK, which is nearly always a SYN.
     Syn,
     /// UDP fragments after the first, which have no ports. Flow records cannot tell them from UDP with both
     /// ports zero, so edges match source port zero too.
@@ -138,17 +138,16 @@ impl Class {
         select_unpredictable(ip_protocol == select_unpredictable(is_v4, 58, 1), u8::MAX, ip_protocol)
     }
 
-    /// Classifies a flow. `later_fragment` is true for fragments after the first.
+    /// Classifies a flow. `later_fragment` is true for fragments after the first, and flags of zero are not known.
     ///
     /// Protocols and ports follow each other at random, so this has no branch.
     #[inline]
     pub fn of(ip_protocol: u8, src_port: u16, tcp_flags: u8, later_fragment: bool) -> Self {
-        const SYN: u8 = 0x02;
         const ACK: u8 = 0x10;
         let (port, reflection) = BY_SOURCE_PORT[usize::from(src_port) % BY_SOURCE_PORT.len()];
         let udp = select_unpredictable(port == src_port, reflection, Self::Udp);
         let udp = select_unpredictable(later_fragment, Self::Fragment, udp);
-        let tcp = select_unpredictable(tcp_flags & (SYN | ACK) == SYN, Self::Syn, Self::Tcp);
+        let tcp = select_unpredictable((tcp_flags != 0) & (tcp_flags & ACK == 0), Self::Syn, Self::Tcp);
         let plain = BY_IP_PROTOCOL[usize::from(ip_protocol)];
         select_unpredictable(plain == Self::Tcp, tcp, select_unpredictable(plain == Self::Udp, udp, plain))
     }
@@ -282,7 +281,10 @@ mod tests {
     #[test]
     fn a_syn_ack_is_plain_tcp_and_a_reflector_is_known_by_its_port() {
         assert_eq!(Class::of(6, 80, 0x12, false), Class::Tcp);
-        assert_eq!(Class::of(6, 123, 0x02, false), Class::Syn);
+        assert_eq!(
+            [0x02, 0x04, 0].map(|it| Class::of(6, 123, it, false)),
+            [Class::Syn, Class::Syn, Class::Tcp]
+        );
         assert_eq!(Class::of(17, 123, 0, false), Class::Ntp);
         assert_eq!(Class::of(17, 124, 0, false), Class::Udp);
     }

@@ -160,9 +160,7 @@ impl Selector {
     /// The signature that it lies within, or else every class of its protocol.
     pub fn classes(self) -> ClassSet {
         let all = self.protocol.classes();
-        // Resets and the like are plain TCP, though the signature `syn` hits those without ACK too.
-        let is_plain = |it: TcpFlags| it != TcpFlags::NO_ACK && it.set & TcpFlags::SYN.set == 0;
-        if self == Self::whole(self.protocol) || self.tcp_flags.is_some_and(is_plain) {
+        if self == Self::whole(self.protocol) {
             return all;
         }
         let holds = |class: &Class| Self::for_classes((*class).into()).any(|it| it.holds(self));
@@ -217,11 +215,11 @@ mod tests {
     }
 
     #[test]
-    fn the_signature_syn_hits_all_that_has_no_ack_and_holds_no_match_on_resets() {
+    fn the_signature_syn_hits_all_that_has_no_ack() {
         let classes = |text: &str| text.parse::<Selector>().unwrap().classes();
         assert!(Selector::for_classes(Class::Syn.into()).eq(["tcp flags !ack".parse().unwrap()]));
-        assert_eq!(["tcp flags !ack", "tcp flags syn,!ack"].map(classes), [Class::Syn.into(); 2]);
-        assert_eq!(["tcp flags rst,!ack", "tcp flags syn"].map(classes), [Protocol::Tcp.classes(); 2]);
+        assert_eq!(["tcp flags rst,!ack", "tcp flags syn,!ack"].map(classes), [Class::Syn.into(); 2]);
+        assert_eq!(["tcp flags rst", "tcp flags syn"].map(classes), [Protocol::Tcp.classes(); 2]);
     }
 
     #[test]

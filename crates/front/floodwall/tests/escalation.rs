@@ -20,8 +20,6 @@ edge.divert = { next_hop_v4 = "192.0.2.77", next_hop_v6 = "100::7", communities 
 edge.blackhole = { next_hop_v4 = "192.0.2.66", next_hop_v6 = "100::1" }"#;
 const FILTER: (&str, &str) =
     ("flow4 { dst 198.18.0.7/32; proto 17; sport 4000; }", "ext_community: (generic, 0x80060000, 0x0)");
-/// A NetFlow v5 record may hide later fragments under its ports.
-const FRAGMENTS: (&str, &str) = ("flow4 { dst 198.18.0.7/32; proto 17; fragment is_fragment; }", FILTER.1);
 const BLACKHOLE: (&str, &str) =
     ("198.18.0.7/32", "next_hop: 192.0.2.66; community: (65535,666) (65535,65281)");
 const DIVERSION: [(&str, &str); 2] = [
@@ -63,11 +61,11 @@ fn one_rule_is_filtered_diverted_and_blackholed_and_steps_back_across_a_leader_k
 
     let mut ids = Vec::new();
     for (rate, step, routes) in [
-        (1, "filter", &[FILTER, FRAGMENTS][..]),
+        (1, "filter", &[FILTER][..]),
         (5, "divert", &DIVERSION),
-        (20, "blackhole", &[FILTER, FRAGMENTS, BLACKHOLE]),
+        (20, "blackhole", &[FILTER, BLACKHOLE]),
         (5, "divert", &DIVERSION),
-        (1, "filter", &[FILTER, FRAGMENTS]),
+        (1, "filter", &[FILTER]),
     ] {
         mpps.store(rate, Ordering::Relaxed);
         let (began, routes) =
