@@ -24,3 +24,7 @@ On real processes, 9 of 200 floods were blackholed after a burst, and now none i
 **A wrong guess about peaks.** The first build discounted loose samples only in windows that listed a stall or a step. That mended the impossible records, but peaks were still 230 kpps for 200 after a step, and 110 for 100 after a stall. The curves showed that the heap lay in a *complete* window just after the disturbance. A window counts a sample at its stamp, and the alarms spread it over its slack, so the two part wherever slack changes. The same cause made complete seconds of a curve read 45 kpps for 100, as an upper end. Such a second is now unsteady: its loose part is unsure, and its upper end comes from the window. Slack that changes by under 50 ms counts as steady, so a peak can still be up to 5% high, as counts may be. One run gave 207 for 200.
 
 Discounting all slack was rejected by argument. It would halve the lower end behind a faultless router with whole-second times, or with spans of 30 s still take 3% off it.
+
+## What remains
+
+An independent check found floods that stay filtered and never step up: 1.5 times a size with 15 s of slack, 1.9 times with 30 s, and 1.25 times a size worth 5. A span has at most 28 s left to beat its slack. Thin flows of 30 to 60 s count as that much slack, which they did not in 0.7.0. By calculation, spans of 60 s would mend the first two. That was not tried, and no test holds this.
