@@ -48,6 +48,7 @@ cluster = Cluster("customer,prefix,host_pps,subnet_pps,prefix_pps\nquiet,192.168
                   + "".join(f"c{n},{row},100k,10G,100G\n" for n, row in enumerate(rows)),
                   [bgp_edge(more="flowspec = {}, exports_discarded = true")], collectors=2, settings={"budget": BUDGET})
 _, router = cluster.gobgp()
+router.flows = lambda: router.routes  # It has no others, and would fall behind if it sorted them out at each update.
 with cluster:
     need(lambda: router.is_up, 20, "the BGP session")
     begin = time.time() + 7
