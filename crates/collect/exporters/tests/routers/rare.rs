@@ -138,6 +138,10 @@ replay! {
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);
     nine_tenths_is_not_blocked_after_an_agents_steady_step: check_nine_tenths(90_015_718);
+    known_issue_an_agents_burst_is_blocked_while_other_traffic_pulses: check_one_second(130_005_393) => "blocked at None";
+    known_issue_two_seconds_are_blocked_in_a_delay_after_a_stall: check_two_seconds(17_212) => "blocked at None";
+    known_issue_two_seconds_are_blocked_behind_a_starved_router: check_in_any_trouble(90_010_860) => "MissedFrom100";
+    known_issue_an_agents_burst_is_blocked_in_its_first_second: check_one_second(90_015_346) => "blocked at None";
     a_lasting_flood_is_blocked_in_time_in_a_drain: check_lasting_when_disturbed(130_000_268, Sflow);
     a_lasting_flood_is_blocked_in_time_after_a_drain: check_lasting_when_disturbed(130_000_191, Sflow);
 }
