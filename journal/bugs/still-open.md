@@ -9,6 +9,9 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | An sFlow agent that is paused again and again, but [nearly keeps up](../small-exporter-model.md), can leave a complete window over 15% off (3 of 2,000 runs). | `known_issue_an_agent_that_nearly_keeps_up` |
 | An IPFIX cache with uneven scans, whose first six were even by chance, can [hide its first short floods](../small-exporter-model.md) (5 of 2,000 caches). | `known_issue_floods_are_blocked_behind_a_cache_that_began` |
 | Behind an sFlow agent that holds samples for 250 ms, a flood of two seconds can be [missed](../small-exporter-model.md) just after its traffic has fallen to a thirtieth (8 of 1,000 runs). | `known_issue_an_agents_next_flood` |
+| At a worth of 20, a flood of two seconds can be [missed](../small-exporter-model.md) in a delay that follows a stall, and at 100 behind a starved router. The cause has not been traced (two known runs, and none of 2,000 new mixes). | `known_issue_two_seconds_are_blocked` |
+| Behind a steady sFlow agent, a burst of 1.5 times a limit for one second can be [missed](../small-exporter-model.md) in the agent's first second, or while its other traffic pulses (two known runs, and none of 2,000 new ones). | `known_issue_an_agents_burst` |
+| Behind a quiet sFlow agent whose uptime has whole seconds, a delay of half a second can leave a complete window wrong (one known run, and none of 2,000 new ones). | `known_issue_a_quiet_agents_hidden_delay` |
 
 ## Storms and overload
 
