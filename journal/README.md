@@ -110,6 +110,11 @@ the sketch. The files follow the data's path.
 - [Matches from the ledger to the edge](matches.md)
 - [Giving up a match](giving-up-a-match.md)
 - [Sparing the usual traffic](sparing-the-usual.md)
+- [Usual traffic is a profile of ten minutes](usual-traffic.md)
+- [A total's picks are a function of its traffic](picks-from-traffic.md)
+- [Mimics, first filters, and floods of real packets](mimics-and-first-filters.md)
+- [A choice of matches is followed by seven looks](looks-after-a-choice.md)
+- [A storm's victims borrow their matches](borrowed-matches.md)
 - [Judging a filter by its matches](judging-matches.md)
 - [Stopping what a flow record hides](what-a-record-hides.md)
 - [What `installed` means, and moving an edge](installed.md)

@@ -6,17 +6,25 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 
 | what goes wrong, and when | test |
 | --- | --- |
-| An sFlow agent that is paused again and again, but [nearly keeps up](../small-exporter-model.md), can leave a complete window over 15% off (3 of 2,000 runs). | `known_issue_an_agent_that_nearly_keeps_up` |
+| Floods on hosts [get their subnet blocked](../mimics-and-first-filters.md) if their only collector is paused for 1.7 s just after they begin. No fix has been tried. | `detect/paused_collector_blocks_a_subnet` |
+| A flood that [imitates the service](../mimics-and-first-filters.md), and leaves its target at 0.75 to 0.95 times the limit, gets the service dropped in 50 to 97% of runs. | `known_issue_a_mimic_that_lifts` |
+| If collectors have known a target for only seconds, a slow flood's rule [can hit its service](../usual-traffic.md#what-remains) (up to 2 of 20 runs), or let the flood pass (1 of 20 at 1% a second). | `known_issue_a_slow_flood_is_parted` |
+| A flood that [grows very slowly](../usual-traffic.md#what-remains) beside a heavier service can get a match that hits part of that service (18% of it, in 1 of 60 runs). | `known_issue_a_very_slow_flood_never_costs` |
+| Beside a service at 0.7 times its limit, [one in eight first filters](../mimics-and-first-filters.md) for floods in the service's own kinds leaves the limit, nearly always for under 1.5 s. | `known_issue_under_one_first_filter` |
+| [One of 800 floods](../mimics-and-first-filters.md) of real packets stayed at about its limit for up to 8 s behind pmacct's flow cache. No fix has been tried. | `matches/random_floods_are_stopped` with `IN_TIME=1 EXPORTER=nfprobe SEED=6403`, in some runs |
+| A flood in thin flows of 30 to 60 s is filtered, but [never steps up](../what-is-sure.md#what-remains) at up to about twice the size. Nor does one at 1.25 times a size worth 5. No fix has been tried. | none |
 | An IPFIX cache with uneven scans, whose first six were even by chance, can [hide its first short floods](../small-exporter-model.md) (5 of 2,000 caches). | `known_issue_floods_are_blocked_behind_a_cache_that_began` |
 | Behind an sFlow agent that holds samples for 250 ms, a flood of two seconds can be [missed](../small-exporter-model.md) just after its traffic has fallen to a thirtieth (8 of 1,000 runs). | `known_issue_an_agents_next_flood` |
-| At a worth of 20, a flood of two seconds can be [missed](../small-exporter-model.md) in a delay that follows a stall, and at 100 behind a starved router. The cause has not been traced (two known runs, and none of 2,000 new mixes). | `known_issue_two_seconds_are_blocked` |
-| Behind a steady sFlow agent, a burst of 1.5 times a limit for one second can be [missed](../small-exporter-model.md) in the agent's first second, or while its other traffic pulses (two known runs, and none of 2,000 new ones). | `known_issue_an_agents_burst` |
+| Behind a starved router, or in a delay after a stall, a flood of two seconds can be [missed](../small-exporter-model.md) (two known runs, and none of 2,000 new ones). It has not been traced. | `known_issue_two_seconds` |
+| An sFlow agent's burst can be [missed](../small-exporter-model.md) in its first second, or while its other traffic pulses (two known runs, and none of 2,000 new ones). | `known_issue_an_agents_burst` |
+| An sFlow agent that is paused again and again, but [nearly keeps up](../small-exporter-model.md), can leave a complete window over 15% off (3 of 2,000 runs). | `known_issue_an_agent_that_nearly_keeps_up` |
 | Behind a quiet sFlow agent whose uptime has whole seconds, a delay of half a second can leave a complete window wrong (one known run, and none of 2,000 new ones). | `known_issue_a_quiet_agents_hidden_delay` |
 
 ## Storms and overload
 
 | what goes wrong, and when | test |
 | --- | --- |
+| With 10,000 victims under a budget of 3,000, on three saturated cores, [91 and 159 victims' filters lapsed](../blocks-that-never-arrive.md) at the router, and 140 were never blocked in one of those two runs. It has not been traced. | `edges/full_edge_stops_blocking_after_a_storm`, at that size |
 | Replicas that are held to half of their processor time [block up to 8 s after a flood begins](../../docs/performance.md#overload), and 11 s on a busy machine, once a carpet has begun. In [two of five runs](../cost-of-the-fixes.md#the-release), 1 and 10 of 204 floods took over 3 s. A short flood can then be missed, and a blocked one that changes can pass for over 3 s. | `known_issue_a_rationed_replica_judges` |
 | When the whole carrier and its simulated routers get only about 24 cores, blocks take up to 26 s, and [one run missed 161 floods](../whole-carrier.md#the-benchmarks-own-faults). Another [missed 383](../fingerprints.md). | `floodwall bench --preset carrier` |
 | In a storm on 50,000 IPv6 hosts, on a machine that was busy with other work, [another customer's flood went unblocked for 15 s](../final-check-0.6.0.md#the-final-runs), until the run ended, and others took up to 14 s. After 10 s, 6,321 victims had neither a filter nor an alert. A collector that cannot keep up with a surge there has also missed a flood of 2.7 s. [Neither happened on an idle machine](../dossiers.md#measurements). | [the checker's](../../checker/README.md) `storm-v6 --seed 60602` and `surges --seed 60101` |
@@ -66,3 +74,4 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | Once files from before a key rotation have been forced, as in a restore, `plan diff` always shows a change and [`plan go-live` is refused](go-live-refused-after-older-keys.md), so blocking that was turned off stays off (2 of 2 runs). | `ops/go_live_refused_after_older_key_numbers` |
 | If the customer file is mended for an upgrade from 0.4.0 with no change to its meaning, `plan alert-only` and `customer set` [fail on the old text](mend-not-taken-after-040.md) until a `reload` (2 of 2 runs). | `ops/mend_is_not_taken_after_an_upgrade_from_040` |
 | Under faults, an order can be [listed for seconds after its end](../final-check-0.7.0.md#the-second-check) (61 listings in one soak). | `regressions/soak/load.py --seed 70701 --seconds 1800 --faults rough` |
+| While the collectors are down, their partial windows are refused for good once two replicas have restarted (8 of 8 windows, in every run). | none |
