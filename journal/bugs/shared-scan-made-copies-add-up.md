@@ -14,9 +14,12 @@
 
 ## Senders that cease to take turns
 
-In the case `turns` of `regressions/exports/true_copies_add_up.py`, 30 senders take turns for 20 s, and random ones follow. The series that came again had marked the two exports as alike, and no order linked two that bore that mark. A fresh series now links them.
+This part is open. In the case `turns` of `regressions/exports/true_copies_add_up.py`, 30 senders take turns for 20 s, and random ones follow. The series that came again have marked the two exports as alike, and no order links two that bear that mark. Two fixes were tried and undone.
 
-That alone linked the checker's routers, which go round one table. Clues are a sample, so every round has series that seem fresh. Two such routers had partial windows, or complete ones at half if they were 300 ms apart. So each pair now weighs the series that come again against the fresh ones, four to one, and nothing links it while those prevail. `routers_that_go_round_one_table_of_senders_go_on_adding_up` holds that.
+- **A fresh series links them.** That mended `turns`, but also linked routers that go round one table of senders, as the checker's do. Clues are a sample, so every round has series that seem fresh. Two such routers had partial windows. `routers_that_go_round_one_table_of_senders_go_on_adding_up` now guards that side.
+- **The same, but not while series that come again outweigh the fresh ones.** That passed both tests in simulated time. But the bar takes a second or more to lift, and `turns` was blocked falsely in 4 of 4 runs. On three cores, the checker's `surges --seed 60101` still had such links.
+
+`known_issue_copies_whose_senders_have_ceased_to_take_turns_count_once` shows it.
 
 ## What remains
 
