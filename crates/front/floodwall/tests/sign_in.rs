@@ -58,6 +58,11 @@ fn get(cluster: &Cluster, path: &str) -> Value {
     ask(cluster, "GET", path, &Value::Null).1
 }
 
+/// The id of a host's rule. An alert for a built-in limit may have stood for a moment before it, and has no description.
+fn rule_on<'a>(host: &str, attacks: &'a [Value]) -> Option<&'a str> {
+    attacks.iter().find(|it| it["target"] == host && it["origin"] == "automatic")?["id"].as_str()
+}
+
 /// Floods a host of each customer from the rival's addresses. Returns a second that has all three, and their attacks.
 fn flood(cluster: &Cluster) -> (i64, Vec<Value>) {
     let (router, mut sequence) = (UdpSocket::bind("127.0.0.1:0").unwrap(), 0);
@@ -73,7 +78,7 @@ fn flood(cluster: &Cluster) -> (i64, Vec<Value>) {
         epoch = window["epoch"].as_i64().filter(|_| window["rows"][2].is_object()).or(epoch);
         let attacks = get(cluster, "attacks")["attacks"].as_array()?.clone();
         let is_described = |host: &str| {
-            let id = attacks.iter().find(|it| it["target"] == host)?["id"].as_str()?;
+            let id = rule_on(host, &attacks)?;
             get(cluster, &format!("attacks/{id}"))["source_networks"].get(0).map(drop)
         };
         ["198.18.0.7/32", "198.18.0.200/32", "198.19.0.7/32"].into_iter().try_for_each(is_described)?;
@@ -91,7 +96,7 @@ fn no_route_shows_a_customers_token_anything_of_another_customer_or_of_the_carri
         Some(get(&cluster, &format!("windows/{epoch}?customer=acme"))).filter(|it| it["status"] != "open")
     });
     assert_ne!(own["total"], own["covered"]);
-    let id = attacks.iter().find(|it| it["target"] == "198.18.0.7/32").unwrap()["id"].as_str().unwrap();
+    let id = rule_on("198.18.0.7/32", &attacks).unwrap();
     let report = get(&cluster, &format!("attacks/{id}/report")).to_string();
     assert!(
         report.contains("backstage") && !report.contains("backstage port"),

@@ -83,7 +83,10 @@ impl Run {
             let get = |path: &str| self.cluster.get(SERVER, &format!("/api/v1/{path}")).1;
             let attacks = get("attacks")["attacks"].as_array()?.clone();
             for host in &hosts {
-                let id = attacks.iter().find(|it| it["target"] == format!("{host}/32"))?["id"].as_str()?;
+                // An alert that gave way to a rule at once has no description.
+                let mut lasting =
+                    attacks.iter().filter(|it| it["origin"] != "alert" || it["ended_at"].is_null());
+                let id = lasting.find(|it| it["target"] == format!("{host}/32"))?["id"].as_str()?;
                 get(&format!("attacks/{id}"))["source_networks"].get(0)?;
             }
             let window = get("windows/latest?by=host");
