@@ -7,6 +7,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | what goes wrong, and when | test |
 | --- | --- |
 | Floods on hosts [get their subnet blocked](../mimics-and-first-filters.md) if their only collector is paused for 1.7 s just after they begin. No fix has been tried. | `detect/paused_collector_blocks_a_subnet` |
+| Undeclared copies in two formats and from two addresses [count twice](shared-scan-made-copies-add-up.md#senders-that-cease-to-take-turns) if their senders at first take turns in a fixed order, even after that has ended. Then 0.75 times a limit is blocked (in every run). | `exports/true_copies_add_up`, `known_issue_copies_whose_senders` |
 | A flood that [imitates the service](../mimics-and-first-filters.md), and leaves its target at 0.75 to 0.95 times the limit, gets the service dropped in 50 to 97% of runs. | `known_issue_a_mimic_that_lifts` |
 | If collectors have known a target for only seconds, a slow flood's rule [can hit its service](../usual-traffic.md#what-remains) (up to 2 of 20 runs), or let the flood pass (1 of 20 at 1% a second). | `known_issue_a_slow_flood_is_parted` |
 | A flood that [grows very slowly](../usual-traffic.md#what-remains) beside a heavier service can get a match that hits part of that service (18% of it, in 1 of 60 runs). | `known_issue_a_very_slow_flood_never_costs` |
