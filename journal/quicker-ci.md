@@ -6,7 +6,7 @@
 
 **What changed.**
 
-- The release build has the processor first, and the long scripts start as soon as it ends. Compilers and tests in simulated time run beside them under `nice`. The short scripts follow the tests, three to a core.
+- The release build has the processor first, and the long scripts start as soon as it ends. Compilers and tests in simulated time run beside them under `nice`. The short scripts follow the tests, two to a core.
 - nextest runs all binaries' tests side by side.
 - The earlier releases are built once and kept. On a fresh machine the scripts wait for them.
 - A script's files are in memory, since the debug build's writes could stall its nodes' syncs.
@@ -23,6 +23,8 @@ The third start of a script is not watched. So a machine that stalls all the tim
 
 **What failed.** The first version started 128 scripts in one moment, and ran them all beside the tests. Its heavy work was over after 15 minutes, but the load reached 420. Routers were held up 125 times, and three scripts were wrong because their nodes or routers were starved. `nice` does not protect a script from 127 others. So scripts now start 0.3 s apart, and the short ones wait.
 
-**What the watch misses.** It sees a router that wakes late, and not one that is slow while it runs. An independent check also noted that a script which is ended may already have met a rare fault that it had not yet reported.
+**Measured.** With three short scripts to a core, one cold run had its tests done after 13.5 minutes, and its long scripts after 14. The short ones took over five more, and a third of the processor time was stolen by the host meanwhile. One script with a margin of 40 ms was then wrong, so there are now two to a core. The goal of 15 minutes is missed: the tests in simulated time fill the machine for nine minutes, and the short scripts cannot run beside them.
+
+**What the watch misses.** It sees a router that wakes late, and not one that is slow while it runs, unless the script gives `rig.ticks` a tolerance. An independent check also noted that a script which is ended may already have met a rare fault that it had not yet reported.
 
 **Not done.** The ten-minute scripts could run their clusters in fast time and give the recorded metrics to `promtool`. They would then no longer meet a real Prometheus, so they were kept.
