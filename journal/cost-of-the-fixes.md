@@ -100,7 +100,16 @@ The time to block has not changed. By the medians, the fixes now cost 11% more p
 
 ## The release
 
-0.6.0 took five turns with 5b235516, which is the code of 0.7.0 with [one more fix](bugs/collateral-said-zero.md#what-remains), both with link-time optimisation. [The manual](../docs/performance.md#this-version-against-060) has the runs of half the carrier. By the medians, the fixes cost 6% more processor time, which is inside the range of 0.6.0, and 7% more memory, which is not. The time to block at p50 and p99 and the collateral have not changed. The one block of 1.7 s came in the only run in which the machine waited long for its host, for 10 s.
+0.6.0 took five turns with 5b235516, which is the code of 0.7.0 with [one more fix](bugs/collateral-said-zero.md#what-remains), both with link-time optimisation. The table below has the runs of half the carrier. By the medians, the fixes cost 6% more processor time, which is inside the range of 0.6.0, and 7% more memory, which is not. The time to block at p50 and p99 and the collateral have not changed. The one block of 1.7 s came in the only run in which the machine waited long for its host, for 10 s.
+
+| half the carrier | 5b235516 | 0.6.0 |
+| --- | --- | --- |
+| time to block, p50 | 520, 525, 522, 519, 512 | 519, 521, 521, 518, 516 |
+| p99 | 653, 646, 650, 651, 622 | 646, 645, 660, 640, 630 |
+| longest | 831, 1,662, 759, 702, 811 | 769, 675, 757, 703, 863 |
+| the cluster's cores | 11.0, 11.4, 10.6, 10.7, 10.0 | 10.6, 9.9, 9.8, 10.7, 10.1 |
+| the cluster's MiB, with shared pages once | 5,588, 5,677, 5,634, 5,662, 5,614 | 5,348, 5,283, 5,273, 5,324, 5,172 |
+| the victims' own packets dropped, apart from mimics (%) | 0.5, 0.6, 0.6, 0.4, 1.0 | 0.4, 0.6, 0.7, 0.5, 1.3 |
 
 The same turns with the earlier 7e80d864 gave 9% and 6%, and the longest block was longer in four of five pairs, by 2 to 520 ms. The machine then waited 1 to 12 s in each. Only those turns also ran `--preset carrier --scale 0.2 --seconds 60 --hold-aggregators 0.5`. No flood was missed, and no block was false.
 

@@ -13,6 +13,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | A flood that [grows very slowly](../usual-traffic.md#what-remains) beside a heavier service can get a match that hits part of that service (18% of it, in 1 of 60 runs). | `known_issue_a_very_slow_flood_never_costs` |
 | Beside a service at 0.7 times its limit, [one in eight first filters](../mimics-and-first-filters.md) for floods in the service's own kinds leaves the limit, nearly always for under 1.5 s. | `known_issue_under_one_first_filter` |
 | [One of 800 floods](../mimics-and-first-filters.md) of real packets stayed at about its limit for up to 8 s behind pmacct's flow cache. No fix has been tried. | `matches/random_floods_are_stopped` with `IN_TIME=1 EXPORTER=nfprobe SEED=6403`, in some runs |
+| In one of three runs at half the carrier, a blocked flood changed and [got through for 7.9 s](../../docs/performance.md#this-version-against-070). Three runs of 0.7.0 had none. It has not been traced. | `floodwall bench --preset carrier --scale 0.5 --seconds 85 --seed 1`, in some runs |
 | A flood in thin flows of 30 to 60 s is filtered, but [never steps up](../what-is-sure.md#what-remains) at up to about twice the size. Nor does one at 1.25 times a size worth 5. No fix has been tried. | none |
 | An IPFIX cache with uneven scans, whose first six were even by chance, can [hide its first short floods](../small-exporter-model.md) (5 of 2,000 caches). | `known_issue_floods_are_blocked_behind_a_cache_that_began` |
 | Behind an sFlow agent that holds samples for 250 ms, a flood of two seconds can be [missed](../small-exporter-model.md) just after its traffic has fallen to a thirtieth (8 of 1,000 runs). | `known_issue_an_agents_next_flood` |
@@ -25,6 +26,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 
 | what goes wrong, and when | test |
 | --- | --- |
+| Of 20,000 floods at once, [25 to 32% take over 3 s](../../docs/performance.md#this-version-against-070), and up to 4.8 s, on an idle machine. In 0.7.0 none did. No fix has been tried. | `floodwall bench --preset crowd --seed 1` |
 | With 10,000 victims under a budget of 3,000, on three saturated cores, [91 and 159 victims' filters lapsed](../blocks-that-never-arrive.md) at the router, and 140 were never blocked in one of those two runs. It has not been traced. | `edges/full_edge_stops_blocking_after_a_storm`, at that size |
 | Replicas that are held to half of their processor time [block up to 8 s after a flood begins](../../docs/performance.md#overload), and 11 s on a busy machine, once a carpet has begun. In [two of five runs](../cost-of-the-fixes.md#the-release), 1 and 10 of 204 floods took over 3 s. A short flood can then be missed, and a blocked one that changes can pass for over 3 s. | `known_issue_a_rationed_replica_judges` |
 | When the whole carrier and its simulated routers get only about 24 cores, blocks take up to 26 s, and [one run missed 161 floods](../whole-carrier.md#the-benchmarks-own-faults). Another [missed 383](../fingerprints.md). | `floodwall bench --preset carrier` |
