@@ -84,6 +84,10 @@ pub(crate) struct Wanted {
     /// How many controllers are a majority.
     majority: usize,
     provisional: Provisionals,
+    /// The edge holds the budget itself, in routes. It can have a rule wait, so no flood's filter is given up for one.
+    pub(crate) counts_routes: bool,
+    /// The version under which the provisional filters last made way for covers.
+    swept: Option<u64>,
     filters: ByTarget<Arc<Filter>>,
     refused: BTreeMap<IpNet, Forbidden>,
     changes: Vec<(IpNet, Option<Arc<Filter>>)>,
@@ -107,6 +111,8 @@ impl Wanted {
             feed: RuleFeed::default(),
             majority: 1,
             provisional: Provisionals::default(),
+            counts_routes: false,
+            swept: None,
             filters: ByTarget::default(),
             changes: Vec::new(),
             refused: BTreeMap::new(),
@@ -195,6 +201,13 @@ impl Wanted {
         self.vetoes.forbids(*target, judged, *arrived_at)
             || (plan < self.plan && self.guard.grounds(*target) != *grounds)
             || (Some(judged) < self.version && (has_lost_its_rule() || is_needless()))
+    }
+
+    /// The edge is short of routes, so the provisional filters inside covers leave theirs to those.
+    pub(crate) fn handle_shortage(&mut self) {
+        if self.counts_routes && std::mem::replace(&mut self.swept, self.version) != self.version {
+            self.make_room(0, false);
+        }
     }
 
     pub(crate) fn handle_advice(&mut self, Advice { version }: Advice) {
@@ -326,8 +339,10 @@ impl Wanted {
             new.filter.rule_id = id.clone();
         }
         let committed = self.committed.get(&target).map(|filter| &**filter);
-        let has_place = self.filters.contains_key(&target)
-            || self.filters.len() < policy::places(&self.guard.policy, new.is_large);
+        let taken =
+            if self.counts_routes && new.is_large { self.provisional_count() } else { self.filters.len() };
+        let has_place =
+            self.filters.contains_key(&target) || taken < policy::places(&self.guard.policy, new.is_large);
         if has_place
             && !committed.zip(self.version).is_some_and(|(filter, version)| new.is_met_by(filter, version))
         {
@@ -371,7 +386,7 @@ impl Wanted {
             .collect();
         spare.sort_unstable();
         for (is_needed, is_large, _, target) in spare {
-            if is_needed && (self.filters.len() <= places || (is_large && !must)) {
+            if is_needed && (self.counts_routes || self.filters.len() <= places || (is_large && !must)) {
                 return;
             }
             self.provisional.by_target.remove(&target);

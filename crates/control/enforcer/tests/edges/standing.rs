@@ -77,6 +77,30 @@ async fn a_restart_at_a_full_edge_changes_no_route_with_or_without_a_disk() {
 
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
+async fn a_rule_waits_for_the_places_of_provisional_filters_until_their_cover_frees_one() {
+    let speakers = Speakers::start();
+    let mut rig = Rig::start(FLOWSPEC).await;
+    let hosts = |classes: &[Class]| [0, 1, 2].map(|last| filter(&format!("10.0.4.{last}/32"), classes));
+    // With one route to a rule, the rules are too many as well.
+    for (version, classes) in [(1, &[Class::Udp][..]), (11, &[Class::Udp, Class::Gre])] {
+        rig.replan(|policy| policy.budget = 3 * classes.len() as u32);
+        rig.install(version, &[]).await;
+        until(0, || routes(&speakers).len()).await;
+        hosts(classes).into_iter().for_each(|it| rig.push(version, 0, it));
+        until(3 * classes.len(), || routes(&speakers).len()).await;
+        let (before, new) = (routes(&speakers), filter(HOST, classes));
+        rig.commit(version + 1, std::slice::from_ref(&new));
+        until((Some(version + 1), only(HOST)), || rig.lacks()).await;
+        assert_eq!(routes(&speakers), before);
+
+        rig.commit(version + 2, &[new.clone(), filter("10.0.4.0/31", classes)]);
+        until(vec![HOST.to_string(), "10.0.4.0/31".into(), "10.0.4.2/32".into()], || rig.targets()).await;
+        rig.install(version + 3, &[new, filter("10.0.4.0/31", classes), hosts(classes)[2].clone()]).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
 async fn neither_the_widening_or_cover_of_a_redirect_nor_a_restart_displaces_a_route() {
     let speakers = Speakers::start();
     let mut rig = Rig::start("kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec.redirect = '64500:100'").await;

@@ -1,8 +1,11 @@
-//! Which FlowSpec routes an edge holds: a function of the filters and the plan, and of nothing that it held before.
+//! Which FlowSpec routes an edge holds.
 //!
 //! A filter's target is cut into the prefixes that are left around what it spares. Each piece and each match is a *claim*,
 //! and claims are granted in the order of their commits until the budget is spent. Later claims cannot overtake one that
 //! waits, so neither a new filter nor the end of an old one takes a route away.
+//!
+//! Provisional filters are committed in another order than they came in, or as part of a cover. Where the order of the commits
+//! would take a route from a flood for that, the [standing](super::standing) claims go first.
 //!
 //! A rate limit would hide a wider and stricter filter, so that is repeated inside it. A repetition is a claim of its own,
 //! which dates from the last change of either filter. Their older claims therefore never come to cost more.
@@ -16,7 +19,7 @@
 //! than those gets them only from what is left over, and leaves enough for any to be replaced, new before old.
 //! What is left after that lets drops avoid the trusted sources, on the same terms.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use floodwall_config::edge::Flowspec;
 use floodwall_model::{Abilities, Action, Class, ClassSet, Filter, Grant, Match, Mitigation, Selector};
@@ -27,6 +30,8 @@ use itertools::Itertools;
 use super::flows::{Flow, Part, Untrusted, flows};
 use super::nlri;
 use super::overlaps::Overlaps;
+use super::routes::Routes;
+use super::standing;
 use crate::edge::{Terms, possible};
 use crate::wanted::{Budget, Filters};
 
@@ -67,11 +72,18 @@ struct Claim {
     repeats: Option<IpNet>,
     /// Its piece is in the filter's reach, where no step and no fingerprint applies.
     is_only_ordered: bool,
+    /// It goes ahead of its turn, because the routers have its route.
+    is_standing: bool,
 }
 
 impl Claim {
     fn target(&self) -> IpNet {
         self.rank.2
+    }
+
+    /// The same for a filter's ordinary claim and its large one.
+    fn name(&self) -> (IpNet, IpNet, Part) {
+        (self.target(), self.piece, self.part)
     }
 
     fn is_rate_limit(&self) -> bool {
@@ -93,39 +105,31 @@ pub(super) fn fit(
     can_blackhole: bool,
     withheld: &BTreeSet<IpNet>,
     overlaps: &Overlaps,
+    held: &Routes,
 ) -> Fitted {
-    let (mut spare, firm): (Vec<_>, Vec<_>) =
-        claims(filters, terms, flowspec).into_iter().partition(|claim| claim.part.redirects);
-    let (stacks, lenient, refined) = Default::default();
-    let mut table =
-        Table { filters, terms, flowspec, can_blackhole, withheld, overlaps, stacks, lenient, refined };
-    // By ordinary claims, and by large ones.
-    let mut used = [0, 0];
-    let room = |[ordinary, large]: [usize; 2], claim: &Claim| {
-        let free = terms.budget.all - ordinary - large;
-        if claim.is_large { free } else { free.min(terms.budget.ordinary - ordinary) }
+    let granted = |claims: &[Claim]| {
+        let (stacks, lenient, refined) = Default::default();
+        let mut table =
+            Table { filters, terms, flowspec, can_blackhole, withheld, overlaps, stacks, lenient, refined };
+        let (used, refused) = table.grant(claims);
+        (table, used, refused)
     };
-    let share = LEAST_SHARE.max(terms.budget.all - terms.budget.ordinary);
-    let mut refused = Vec::new();
-    for commit in firm.chunk_by(|one, next| one.rank == next.rank) {
-        let mut left = share;
-        for claim in commit {
-            let room = room(used, claim);
-            let (Ok(cost) | Err(cost)) = table.add(claim, room.min(left));
-            if cost > left {
-                spare.push(*claim);
-                continue;
-            }
-            // One that waits keeps the places that are free, or it would have to take them back from later claims.
-            left -= cost;
-            used[usize::from(claim.is_large)] += cost.min(room);
-            refused.extend((cost > room).then_some(claim));
-        }
-    }
-    for claim in &spare {
-        match table.add(claim, room(used, claim)) {
-            Ok(cost) => used[usize::from(claim.is_large)] += cost,
-            Err(_) => refused.push(claim),
+    let mut claims = claims(filters, terms, flowspec);
+    let (mut table, mut used, mut refused) = granted(&claims);
+    if !refused.is_empty() {
+        let own = claims.iter().filter(|it| it.repeats.is_none() && !it.part.redirects);
+        let own = own.map(|it| (it.piece, it.part.classes(), it.name()));
+        let standing = standing::claims(own, held, flowspec.single_protocols);
+        let stands = |claim: &Claim| claim.repeats.is_none() && standing.contains(&claim.name());
+        if refused.iter().any(|claim| stands(claim) && !table.has(claim)) {
+            claims.iter_mut().for_each(|claim| claim.is_standing = stands(claim));
+            // Large floods may have their routes in the last tenth, so the others have the first call on ordinary places.
+            claims.sort_by_cached_key(|claim| match (claim.rank.0, claim.is_standing) {
+                (false, _) => 0,
+                (true, true) => 1 + usize::from(filters[&claim.target()].seniority.is_large()),
+                (true, false) => 3,
+            });
+            (table, used, refused) = granted(&claims);
         }
     }
 
@@ -155,7 +159,7 @@ pub(super) fn fit(
     let mut fitted = Fitted { flows, cut, for_cuts, coarse, ..Fitted::default() };
     table.refined.clear();
     let granted = table.costs();
-    for claim in refused {
+    for claim in &refused {
         if !table.has(claim) {
             match claim.repeats {
                 Some(wider) => fitted.hidden.push((claim.target(), wider, claim.part)),
@@ -211,6 +215,7 @@ fn claims(filters: &Filters, terms: Terms<'_>, flowspec: &Flowspec) -> Vec<Claim
                     part,
                     is_large,
                     repeats: None,
+                    is_standing: false,
                     is_only_ordered: policy::is_spared(&filter.except, piece),
                 });
             }
@@ -294,6 +299,39 @@ struct Stack {
 }
 
 impl Table<'_> {
+    /// Grants claims in this order. Returns the places used by ordinary ones and by large ones, and those that it refused.
+    fn grant(&mut self, claims: &[Claim]) -> ([usize; 2], Vec<Claim>) {
+        let budget = self.terms.budget;
+        let room = |[ordinary, large]: [usize; 2], claim: &Claim| {
+            let free = budget.all - ordinary - large;
+            if claim.is_large { free } else { free.min(budget.ordinary - ordinary) }
+        };
+        let (mut spare, firm): (Vec<&Claim>, Vec<_>) = claims.iter().partition(|claim| claim.part.redirects);
+        let (mut used, mut refused, mut shares) = ([0, 0], Vec::new(), HashMap::new());
+        for claim in firm {
+            let left = shares.entry(claim.rank).or_insert(LEAST_SHARE.max(budget.all - budget.ordinary));
+            let room = room(used, claim);
+            let (Ok(cost) | Err(cost)) = self.add(claim, room.min(*left));
+            if cost > *left {
+                spare.push(claim);
+                continue;
+            }
+            *left -= cost;
+            // One that waits for its turn keeps the free places, or it would have to take them back from later claims.
+            if cost <= room || !claim.is_standing {
+                used[usize::from(claim.is_large)] += cost.min(room);
+            }
+            refused.extend((cost > room).then_some(*claim));
+        }
+        for claim in spare {
+            match self.add(claim, room(used, claim)) {
+                Ok(cost) => used[usize::from(claim.is_large)] += cost,
+                Err(_) => refused.push(*claim),
+            }
+        }
+        (used, refused)
+    }
+
     fn has(&self, claim: &Claim) -> bool {
         let name = |claim: &Claim| (claim.target(), claim.part, claim.repeats);
         self.all_at(claim.piece).any(|other| name(other) == name(claim))
