@@ -128,11 +128,7 @@ pub(crate) fn allot(
     let mut groups = group(floods, budget.min(ordinary + large), is_wanted, |_| false, context);
     groups.sort_by_cached_key(|group| Reverse(group.rank()));
 
-    let widened = widenings.iter().filter_map(|decision| match decision {
-        Decision::Widen { target, matching, .. } => Some((*target, matching.classes)),
-        _ => None,
-    });
-    let (widened, mut allotment) = (widened.collect(), Allotment::default());
+    let (widened, mut allotment) = (widenings.iter().filter_map(widening).collect(), Allotment::default());
     let mut taken = ledger.rules().filter(|rule| !rule.is_automatic()).count();
     let mut taken_by_large = 0;
     for group in groups {
@@ -160,8 +156,19 @@ pub(crate) fn allot(
     allotment
 }
 
-/// The covers that bring the rules down to what a full edge has room for, as far as that can be done.
-pub(crate) fn fit(room_for: usize, context: Context<'_>) -> Vec<Decision> {
+/// The target and classes of a decision that widens a rule for its own flood.
+fn widening(decision: &Decision) -> Option<(IpNet, ClassSet)> {
+    match decision {
+        Decision::Widen { target, matching, floods, .. } if !floods.is_cover => {
+            Some((*target, matching.classes))
+        }
+        _ => None,
+    }
+}
+
+/// The covers that bring the rules down to what a full edge has room for, as far as that can be done. They follow the
+/// widenings, which are taken from the `others`, and match what those add.
+pub(crate) fn fit(room_for: usize, others: &mut Vec<Decision>, context: Context<'_>) -> Vec<Decision> {
     let ledger = context.ledger;
     if ledger.is_paused() || ledger.rules().len() <= room_for {
         return Vec::new();
@@ -170,7 +177,9 @@ pub(crate) fn fit(room_for: usize, context: Context<'_>) -> Vec<Decision> {
     let saves =
         |cover: &Permit<'_>, _: &[Claim<'_>]| cover.except.is_empty() || ledger.rule(cover.target).is_some();
     let groups = group(&[], room_for, saves, |rule| awaits_blackhole(rule, context), context);
-    groups.iter().filter_map(|group| group.decide(&BTreeMap::new(), context)).collect()
+    let widenings = Vec::from_iter(others.extract_if(.., |it| widening(it).is_some()));
+    let widened = widenings.iter().filter_map(widening).collect();
+    widenings.into_iter().chain(groups.iter().filter_map(|group| group.decide(&widened, context))).collect()
 }
 
 /// The routes that a cover takes for its pieces which hold none of the claims inside it.

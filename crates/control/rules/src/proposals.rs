@@ -46,22 +46,22 @@ impl Decider {
         let is_idle = allotment.decisions.is_empty() && allotment.evicted.is_empty();
         if is_idle && ledger.rules().len() > budget::places(&plan.policy, true) {
             allotment = budget::allot(&[], &[], None, context);
-        } else if let Some(room_for) = (is_idle && recounted).then(|| self.edges.room_for(instant)).flatten()
-        {
-            allotment.decisions = budget::fit(room_for as usize, context);
         }
+        let Allotment { decisions: mut list, evicted, .. } = allotment;
+        // In a storm there are always new floods, so a full edge's covers go ahead of them. Any decision that this overtakes
+        // does not stand, and is made again.
+        let room_for = self.edges.room_for(instant).filter(|_| recounted && evicted.is_empty());
+        let fitting = room_for.map_or(Vec::new(), |it| budget::fit(it as usize, &mut list, context));
         let settles = may_settle && is_whole;
         if settles {
             self.settle_at = instant + SETTLE_EVERY;
         }
-        let Allotment { decisions: list, evicted, .. } = allotment;
-        let decide =
-            (settles || !list.is_empty()).then(|| Decisions { judged: ledger.version(), list, settles });
-        decide
-            .map(Command::Decide)
-            .into_iter()
-            .chain((!evicted.is_empty()).then_some(Command::Evict(evicted)))
-            .collect()
+        let decide = |list: Vec<_>, settles: bool| {
+            (settles || !list.is_empty())
+                .then(|| Command::Decide(Decisions { judged: ledger.version(), list, settles }))
+        };
+        let evict = (!evicted.is_empty()).then_some(Command::Evict(evicted));
+        [decide(fitting, false), decide(list, settles), evict].into_iter().flatten().collect()
     }
 
     fn abilities(&self, Context { ledger, .. }: Context<'_>) -> Option<Command> {

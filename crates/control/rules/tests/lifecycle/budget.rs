@@ -102,6 +102,17 @@ fn an_edge_that_is_short_of_routes_has_the_closest_neighbours_share_rules() {
 }
 
 #[test]
+fn a_full_edge_gets_its_covers_while_other_floods_keep_coming_and_they_match_what_is_being_widened() {
+    let mut rig = with_budget(100, &["10.0.0.4/32", "10.0.0.6/32"]);
+    rig.pass(1, &Second { room_for: Some(1), ..Second::quiet() });
+    rig.hear(rig.crossing("10.0.0.6/32", Class::Gre));
+    rig.hear(rig.crossing("10.0.9.1/32", Class::Udp));
+    rig.commit_news();
+    assert_eq!(rig.targets(), ["10.0.0.4/30", "10.0.9.1/32"]);
+    assert!(rig.rule("10.0.0.4/30").filter.classes.contains(Class::Gre));
+}
+
+#[test]
 fn a_nested_rows_rule_between_two_neighbours_does_not_keep_them_from_sharing() {
     let rig = with_budget(2, &["10.0.1.1/32", "10.0.1.129/32", "10.0.3.1/32"]);
     assert_eq!(rig.targets(), ["10.0.0.0/22", "10.0.1.129/32"]);
