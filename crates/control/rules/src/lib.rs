@@ -30,6 +30,7 @@ mod quiet;
 mod rule;
 mod sight;
 mod sightings;
+mod spans;
 mod verdict;
 mod view;
 mod warrant;

@@ -21,6 +21,7 @@ use rangemap::RangeSet;
 
 use super::{Held, misses};
 use crate::ledger::HOLD_SECONDS;
+use crate::spans::LongSpans;
 use crate::{Context, Rule, escalation, expiry};
 
 /// The long hold is this many times a rule's hold. It doubles with each look, up to the longest.
@@ -90,6 +91,8 @@ pub(super) struct Count {
     seen: (Epoch, Volume),
     /// When its size was last judged, for which version of the rule, and the result.
     step: (Instant, u64, Option<(Mitigation, Volume)>),
+    /// For the rule as it would be without its ordered steps, and as it is.
+    long_spans: [LongSpans; 2],
 }
 
 fn set(seconds: &mut RangeSet<Epoch>, epoch: Epoch, is_in: bool) {
@@ -115,7 +118,7 @@ fn long_hold(hold: u32, rule: &Rule) -> u32 {
 
 impl Count {
     pub(super) fn new(rule: &Rule, now: Epoch) -> Self {
-        let (over, quiet, signless, peak, seen, step) = Default::default();
+        let (over, quiet, signless, peak, seen, step, long_spans) = Default::default();
         let (id, why) = (rule.id().clone(), (now, Verdict::Flood));
         Self {
             id,
@@ -134,6 +137,7 @@ impl Count {
             peak,
             seen,
             step,
+            long_spans,
         }
     }
 
@@ -238,10 +242,8 @@ impl Count {
         let is_overdue = |since: Epoch| now - since > Epoch::from(hold) + LIFTED_BLIND_SECONDS;
         if context.instant - self.step.0 >= SIZE_EVERY || self.step.1 != rule.version {
             let unordered = context.ledger.under_ordered_steps(rule, context.plan);
-            let due = unordered
-                .iter()
-                .chain([rule])
-                .find_map(|it| escalation::due_step(account, it, terms, context));
+            let mut forms = [unordered.as_ref(), Some(rule)].into_iter().zip(&mut self.long_spans);
+            let due = forms.find_map(|(it, long)| escalation::due_step(account, it?, terms, long, context));
             self.step = (context.instant, rule.version, due);
         }
         let missed = self.suspicion.and_then(|it| it.proved(account, rule, terms, context));

@@ -140,6 +140,40 @@ fn a_flood_over_a_size_steps_up_in_time() {
     }
 }
 
+/// Thin flows have half their length of slack.
+#[test]
+fn a_lasting_flood_steps_up_however_long_its_slack_and_its_few_samples_take_to_outweigh() {
+    for case @ (worth, load, slack_seconds, within) in [
+        (100, 1.5, 15.0, 75),
+        (100, 1.9, 30.0, 75),
+        (400, 1.1, 30.0, 500),
+        (5, 1.25, 0.0, 75),
+        (5, 1.1, 0.0, 400),
+    ] {
+        let (mut rig, second) = (flooded(), sampled(load, worth, slack_seconds));
+        let took = (1..=within).find(|_| step_after(&mut rig, 1, &second) == Divert);
+        println!("{case:?}: {took:?}");
+        assert!(took.is_some(), "{case:?}");
+    }
+}
+
+#[test]
+fn thin_flows_that_heap_up_in_each_cut_step_no_flood_up_however_long_it_lasts() {
+    let mut rig = flooded();
+    for second in 0..600 {
+        let heap = 2.0 - (f64::from(second % 120) - 59.5).abs() / 30.0;
+        assert_eq!(step_after(&mut rig, 1, &sampled(0.99 * heap, 1000, 30.0)), Filter, "{second}");
+    }
+}
+
+#[test]
+fn a_long_flood_lends_no_proof_to_one_that_comes_after_its_step_down() {
+    let mut rig = flooded();
+    assert_eq!(step_after(&mut rig, 100, &sampled(5.0, 100, 30.0)), Divert);
+    assert_eq!(step_after(&mut rig, 37, &sampled(0.5, 100, 30.0)), Filter);
+    assert_eq!(step_after(&mut rig, 90, &sampled(1.2, 100, 30.0)), Filter);
+}
+
 #[test]
 fn doubt_about_usual_traffic_holds_back_no_step() {
     let both = Second::seen(&[(Class::Udp, 12 * LIMIT), (Class::Tcp, 120 * LIMIT)]);
