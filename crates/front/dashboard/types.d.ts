@@ -156,6 +156,8 @@ type Edge = {
   peak: Volume | null;
 };
 type Facet =
+  | "kinds"
+  | "destinations"
   | "exporters"
   | "interfaces"
   | "source_asns"
@@ -168,6 +170,7 @@ type Facet =
 type Makeup = Record<Facet, Share[]> & {
   described: null | {
     at: number;
+    traffic: Volume;
     samples: number;
     margin: number;
     rates_complete: boolean;

@@ -12,6 +12,7 @@ use ipnet::IpNet;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
+use crate::draw::{Draw, Drawn};
 use crate::routing::Routing;
 
 /// The most minutes that one `Holdings`, `Series` or `Peaks` request may span.
@@ -60,6 +61,8 @@ pub enum Request {
     Shapes(IpNet),
     /// The same for a target's own traffic: around the end of the span that proved its flood, or else now.
     Glimpse(IpNet, Option<Time>),
+    /// The only one that goes to a collector.
+    Draw(Box<Draw>),
 }
 
 /// Whose traffic a series shows.
@@ -76,13 +79,13 @@ pub enum Subject {
     Network(IpNet),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Answer {
     pub id: u64,
     pub reply: Reply,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
     Latest(Epoch),
     Standing(Standing),
@@ -105,6 +108,7 @@ pub enum Reply {
     Shapes(Option<Shapes>),
     /// `None` as for `Shapes`. Nobody is asked about a time that has passed, so for that it is final.
     Glimpse(Option<Glimpse>),
+    Drawn(Drawn),
 }
 
 /// A random draw from a target's traffic, less what narrower rules match. It is weighted to stand for a second.

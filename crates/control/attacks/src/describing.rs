@@ -9,9 +9,10 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use floodwall_model::{
-    Blend, ClassSet, Filter, Fragment, Headers, Limit, Protocol, Selector, Time, Volume, routers,
+    Blend, Class, ClassSet, Filter, Fragment, Headers, Limit, Protocol, Selector, Time, Volume, routers,
 };
 use floodwall_rules::{Description, Facet, Part, Parts};
+use floodwall_wire::draw::Specimen;
 use floodwall_wire::query::{Glimpse, ShapeRate};
 use ipnet::IpNet;
 
@@ -22,6 +23,8 @@ const MOST_PARTS: usize = 8;
 const STANDS_OUT: [(u32, f64); 2] = [(4, 0.02), (1, 0.2)];
 /// The lengths of source networks for IPv4 and IPv6, from the finest.
 const NETWORK_LENGTHS: [[u8; 2]; 3] = [[24, 48], [16, 32], [8, 16]];
+/// The same for destinations.
+const HOST_LENGTHS: [[u8; 2]; 3] = [[32, 128], [24, 48], [16, 32]];
 /// The widths of the bands of packet lengths, from the finest.
 const BANDS: [u16; 2] = [1, 256];
 
@@ -30,6 +33,8 @@ struct Sample {
     exporter: Option<IpAddr>,
     home: Home,
     volume: Volume,
+    /// Its host and its class, unless it is a flood's.
+    aim: Option<(IpAddr, Class)>,
 }
 
 /// Traffic that is less than this many times the usual has no flood in it to speak of.
@@ -87,18 +92,56 @@ pub(crate) fn describe(
             exporter,
             home: home(),
             volume,
+            aim: None,
         })
     }));
+    sum_up(&all, at, glimpse.is_whole, routers)
+}
+
+/// The same for traffic that is no single flood, and so may be of several kinds and go to many hosts.
+pub(crate) fn describe_all(
+    (specimens, at): (&[Specimen], Time),
+    is_whole: bool,
+    routers: &routers::Settings,
+    home_of: impl Fn(IpAddr) -> Home,
+) -> Option<Description> {
+    let all = Vec::from_iter(specimens.iter().map(|&Specimen { portion, host, exporter }| {
+        let (headers, [packets, bytes]) =
+            (portion.shape.headers(), portion.amounts.map(|it| it.round() as u64));
+        let home = headers.src.map(&home_of).unwrap_or_default();
+        Sample {
+            headers,
+            exporter,
+            home,
+            volume: Volume { packets, bytes },
+            aim: Some((host, portion.class)),
+        }
+    }));
+    let hosts = HOST_LENGTHS.map(|lengths| move |it: &Sample| Some(network_of(it.aim?.0, lengths)));
+    let mut description = Description { is_full_rate: is_whole, ..sum_up(&all, at, is_whole, routers)? };
+    description.facets.extend([
+        (Facet::Kinds, divide(&all, |_| true, |it| Some(it.aim?.1), unlabelled)),
+        (Facet::Destinations, finest(&all, &hosts, unlabelled)),
+    ]);
+    Some(description)
+}
+
+fn sum_up(all: &[Sample], at: Time, is_whole: bool, routers: &routers::Settings) -> Option<Description> {
     let total: Volume = all.iter().map(|it| it.volume).sum();
     let squares: f64 = all.iter().map(|it| (it.volume.packets as f64).powi(2)).sum();
     (total.packets > 0).then(|| Description {
         at,
         total,
         samples: ((total.packets as f64).powi(2) / squares).round() as u32,
-        is_whole: glimpse.is_whole,
-        facets: facets(&all, routers),
+        is_whole,
+        facets: facets(all, routers),
         is_full_rate: false,
     })
+}
+
+/// `lengths` are for IPv4 and IPv6.
+fn network_of(address: IpAddr, lengths: [u8; 2]) -> IpNet {
+    IpNet::new_assert(address, lengths[usize::from(address.is_ipv6())]).trunc()
 }
 
 /// A router that does not report a field must not vanish from a flood that is matched by it.
@@ -122,12 +165,8 @@ fn facets(all: &[Sample], routers: &routers::Settings) -> BTreeMap<Facet, Parts>
         };
         (format!("{address}#{index}"), label)
     };
-    let networks = NETWORK_LENGTHS.map(|lengths| {
-        move |it: &Sample| {
-            let src = it.headers.src?;
-            Some(IpNet::new_assert(src, lengths[usize::from(src.is_ipv6())]).trunc())
-        }
-    });
+    let networks =
+        NETWORK_LENGTHS.map(|lengths| move |it: &Sample| Some(network_of(it.headers.src?, lengths)));
     let bands = BANDS.map(|width| move |it: &Sample| Some((it.headers.length? / width * width, width)));
     let band = |(first, width): (u16, u16)| match width {
         1 => unlabelled(first),

@@ -1,6 +1,6 @@
 //! The loops that feed the recorder and save its records.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use floodwall_account::Reader;
@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::peers::Attacks;
 use crate::recorder::{BATCH, Tell};
-use crate::{Atlas, inquiries, newer, store, upkeep, watch};
+use crate::{Atlas, Portraits, inquiries, newer, store, upkeep, watch};
 
 pub(crate) const LISTEN_EVERY: Duration = Duration::from_millis(100);
 const SAVE_EVERY: Duration = Duration::from_millis(800);
@@ -29,7 +29,8 @@ pub fn start(controller: Handle, tell: Tell, atlas: Atlas) -> std::io::Result<Ar
 /// Keeps them for as long as the future is polled.
 pub fn keep(controller: Handle, tell: Tell, atlas: Atlas) -> (Arc<Attacks>, impl Future<Output = ()> + Send) {
     let peers = controller.peers();
-    let attacks = Attacks::new(controller, &peers, tell);
+    let atlas = Arc::new(Mutex::new(atlas));
+    let attacks = Attacks::new(controller.clone(), &peers, tell, Portraits::new(controller, atlas.clone()));
     (attacks.clone(), async move {
         attacks.open(&*attacks.database.lock().await).await;
         attacks.on_disk(store::unfinished).await;

@@ -46,13 +46,12 @@ enum Reason {
 struct Inquirer<'a> {
     controller: &'a Handle,
     replicas: Replicas<Shards>,
-    atlas: Mutex<Atlas>,
+    atlas: Arc<Mutex<Atlas>>,
 }
 
-pub(crate) async fn run(controller: &Handle, mut atlas: Atlas) {
-    atlas.refresh();
-    let inquirer =
-        Inquirer { controller, replicas: Replicas::new(Shards(controller.clone())), atlas: atlas.into() };
+pub(crate) async fn run(controller: &Handle, atlas: Arc<Mutex<Atlas>>) {
+    atlas.lock().unwrap_or_else(PoisonError::into_inner).refresh();
+    let inquirer = Inquirer { controller, replicas: Replicas::new(Shards(controller.clone())), atlas };
     tokio::join!(inquirer.follow_onsets(), inquirer.follow(Reason::Growth), inquirer.follow(Reason::Move));
 }
 

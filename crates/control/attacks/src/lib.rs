@@ -11,7 +11,7 @@
 //!
 //! Where a flood comes from is small enough for the log, from which the hooks get it too. The leader's [`inquiries`] fetch
 //! some samples of it, [`describing`] sums them up, the [`Atlas`] names their sources, and [`following`] says when
-//! that is done again.
+//! that is done again. [`Portraits`] describe any other traffic in the same way.
 
 mod atlas;
 mod curve;
@@ -24,6 +24,7 @@ mod neighbours;
 mod newer;
 pub mod packing;
 mod peers;
+mod portraits;
 mod reading;
 mod record;
 mod recorder;
@@ -46,6 +47,7 @@ pub use describing::LEAST_RISE;
 pub use driver::{keep, start};
 pub use gist::Gist;
 pub use peers::{Attacks, Merged, Unanswered};
+pub use portraits::{Drawing, Portraits};
 pub use reading::Present;
 pub use record::{AtEdge, Details, Head, Record};
 pub use recorder::Tell;

@@ -20,6 +20,7 @@ use redb::Database;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use crate::Portraits;
 use crate::curve::Steps;
 use crate::record::Record;
 use crate::recorder::{Recorder, Sources, Tell};
@@ -70,6 +71,7 @@ pub struct Unanswered;
 /// One controller's records, and its way to the others'.
 pub struct Attacks {
     pub(crate) controller: Handle,
+    pub portraits: Portraits,
     net: Net,
     recorder: Mutex<Recorder>,
     /// Locked for each use, so that those who wait hold no thread.
@@ -90,9 +92,10 @@ pub struct Attacks {
 }
 
 impl Attacks {
-    pub(crate) fn new(controller: Handle, peers: &Peers, tell: Tell) -> Arc<Self> {
+    pub(crate) fn new(controller: Handle, peers: &Peers, tell: Tell, portraits: Portraits) -> Arc<Self> {
         Arc::new(Self {
             controller,
+            portraits,
             net: peers.net.clone(),
             recorder: Recorder::new(tell).into(),
             database: ReopeningDatabase::new(peers.disk.clone(), store::NAME, store::FORMAT).into(),

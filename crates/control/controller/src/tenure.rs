@@ -122,6 +122,29 @@ impl Tenure {
         lost.filter(move |(name, _)| name == customer).map(|(_, prefix)| *prefix)
     }
 
+    /// The last of some seconds in which a customer may have gained addresses, of a network or of any. That is by a new row of
+    /// its own, or by the end of another's that was nested in one. `plan` is the one in force at their end.
+    pub fn last_gain(
+        &self,
+        customer: &str,
+        within: Option<IpNet>,
+        plan: &Plan,
+        seconds: Range<Epoch>,
+    ) -> Option<Epoch> {
+        let is_wanted = |prefix: &IpNet| within.is_none_or(|it| it.contains(prefix) || prefix.contains(&it));
+        let is_own_now =
+            |prefix| plan.customers.row_around(prefix).is_some_and(|row| row.customer == customer);
+        let gains = |Change { added, removed, .. }: &Change| {
+            added.iter().any(|(name, prefix)| name == customer && is_wanted(prefix))
+                || removed
+                    .iter()
+                    .any(|(name, prefix)| name != customer && is_wanted(prefix) && is_own_now(*prefix))
+        };
+        let recent = self.changes.iter().rev().take_while(|it| it.from >= seconds.start);
+        let noted = recent.filter(|it| it.from <= seconds.end).find(|it| gains(it)).map(|it| it.from);
+        noted.max(Some(self.known_from).filter(|it| *it >= seconds.start))
+    }
+
     pub fn known_from(&self) -> Epoch {
         self.known_from
     }
@@ -165,27 +188,25 @@ mod tests {
     use crate::dating::Cause;
     use crate::state::State;
 
-    /// Each customer has so many rows.
-    fn adopt(state: &mut State, at: Epoch, customers: &[(&str, u32)]) -> Epoch {
-        let names = customers.iter().flat_map(|(name, rows)| (0..*rows).map(move |_| *name));
-        let row = |(number, customer): (u32, &str)| Row {
+    fn plan<'a>(from: Epoch, rows: impl Iterator<Item = (&'a str, IpNet)>) -> Plan {
+        let row = |(customer, prefix): (&str, _)| Row {
             customer: customer.into(),
-            prefix: IpNet::new(std::net::Ipv4Addr::from(number << 8).into(), 24).unwrap(),
+            prefix,
             limits: Limits::NONE,
             action: Action::Drop,
             alert_only: false,
             by_protocol: false,
             escalation: Default::default(),
         };
-        let customers = Vec::from_iter((1..).zip(names).map(row)).into();
-        let plan = Plan {
-            version: 0,
-            from: 0,
-            customers,
-            shards: 1,
-            members: Vec::new(),
-            policy: Policy::default(),
-        };
+        let customers = Vec::from_iter(rows.map(row)).into();
+        Plan { version: 0, from, customers, shards: 1, members: Vec::new(), policy: Policy::default() }
+    }
+
+    /// Each customer has so many rows.
+    fn adopt(state: &mut State, at: Epoch, customers: &[(&str, u32)]) -> Epoch {
+        let names = customers.iter().flat_map(|(name, rows)| (0..*rows).map(move |_| *name));
+        let prefix = |number: u32| IpNet::new(std::net::Ipv4Addr::from(number << 8).into(), 24).unwrap();
+        let plan = plan(0, names.zip((1..).map(prefix)));
         state.registry.adopt(plan, 0, Cause::Reload, Time::start_of(at));
         state.registry.date(Undated { version: u64::MAX, from: 0 }, 0, Time::start_of(at));
         state.registry.newest().unwrap().from
@@ -228,6 +249,20 @@ mod tests {
         assert_eq!(tenure.added_since(1500), [(second, changed)].into());
         assert_eq!(Vec::from_iter(tenure.lost_since("acme", 1500)), [first]);
         assert_eq!((tenure.added_since(changed).len(), tenure.lost_since("acme", changed).count()), (0, 0));
+    }
+
+    #[test]
+    fn a_customer_gains_addresses_by_a_new_row_or_by_the_end_of_a_nested_one() {
+        let plan =
+            |from, rows: &[(&str, &str)]| plan(from, rows.iter().map(|it| (it.0, it.1.parse().unwrap())));
+        let (wide, nested, new) = (("acme", "10.0.0.0/16"), ("bolt", "10.0.5.0/24"), ("acme", "10.9.0.0/24"));
+        let plans = [plan(0, &[wide, nested]), plan(1000, &[wide]), plan(1100, &[wide, new])];
+        let mut tenure = Tenure::default();
+        plans.windows(2).for_each(|pair| tenure.note(&pair[0], &pair[1]));
+        let gain = |within: &str, seconds| tenure.last_gain("acme", within.parse().ok(), &plans[2], seconds);
+        assert_eq!(gain("", 900..1200), Some(1100));
+        assert_eq!(gain("10.0.5.7/32", 900..1200), Some(1000));
+        assert_eq!((gain("10.0.6.0/24", 900..1200), gain("", 1101..1200)), (None, None));
     }
 
     #[test]

@@ -20,6 +20,9 @@ pub enum Facet {
     DestinationPorts,
     Lengths,
     TcpFlags,
+    /// Only traffic that is no single flood is divided in the rest of these ways.
+    Kinds,
+    Destinations,
 }
 
 impl Facet {
@@ -34,6 +37,8 @@ impl Facet {
             Self::DestinationPorts => "Destination port",
             Self::Lengths => "Packet length",
             Self::TcpFlags => "TCP flags",
+            Self::Kinds => "Kind of traffic",
+            Self::Destinations => "Destination",
         }
     }
 }

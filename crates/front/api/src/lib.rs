@@ -49,6 +49,7 @@ pub struct Api {
     /// The files that this controller started from.
     config: Arc<Config>,
     live: Arc<routes::live::Live>,
+    portraits: Arc<routes::describe::Portraits>,
     /// For work on whole customer files.
     plan_lane: memory::Lane,
     /// For reading every row's saved peaks, which must not keep a reload waiting.
@@ -65,6 +66,7 @@ impl Api {
             config: config.into(),
             turns: confine::Turns::default(),
             live: Arc::default(),
+            portraits: Arc::default(),
             plan_lane: memory::Lane::default(),
             history_lane: memory::Lane::default(),
         }

@@ -9,6 +9,7 @@ import { drawFrame, startThemes } from "./ui/frame.js";
 import { startSearch } from "./ui/search.js";
 import { attackView } from "./views/attack.js";
 import { attacksView } from "./views/attacks.js";
+import { describeView } from "./views/describe.js";
 import { healthView } from "./views/health.js";
 import { incidentView } from "./views/incident.js";
 import { reportView } from "./views/report.js";
@@ -24,6 +25,7 @@ const VIEWS = new Map([
   ["attacks", attacksView],
   ["attack", attackView],
   ["incident", incidentView],
+  ["describe", describeView],
   ["report", reportView],
   ["health", healthView],
   ["settings", settingsView],

@@ -10,6 +10,7 @@ mod client;
 mod customer;
 mod decode;
 mod demo;
+mod describe;
 mod drain;
 mod explain;
 mod export;
@@ -74,6 +75,8 @@ enum Command {
     Status(status::Args),
     /// Show the busiest customers, prefixes, hosts or protocols
     Top(top::Args),
+    /// Show what the traffic to an address, a network or a customer is made of
+    Describe(describe::Args),
     /// List, add and withdraw rules
     Rules(rules::Args),
     /// Search past and present attacks, show one, or write its report
@@ -147,6 +150,7 @@ fn main() -> ExitCode {
         Command::Token(args) => token::run(args),
         Command::Status(args) => status::run(args),
         Command::Top(args) => top::run(args),
+        Command::Describe(args) => describe::run(args),
         Command::Rules(args) => rules::run(args),
         Command::Attacks(args) => attacks::run(args),
         Command::Incidents(args) => incidents::run(args),

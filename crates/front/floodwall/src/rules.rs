@@ -267,10 +267,15 @@ pub(crate) fn shares(classes: &[Share], makeup: &Makeup) -> Result<()> {
         &["CLASS", "TRAFFIC"],
         classes.iter().map(|it| vec![it.key.clone(), format!("≥ {}", units::traffic(it.volume()))]),
     )?;
+    tables(makeup)?;
+    makeup.described.iter().try_for_each(|it| output::line(format!("\n{}", it.caveat(units::moment))))
+}
+
+pub(crate) fn tables(makeup: &Makeup) -> Result<()> {
     let name = |it: &Share| it.label.as_ref().map_or(it.key.clone(), |label| format!("{} ({label})", it.key));
     for (facet, lines) in makeup.tables() {
         let rows = lines.iter().map(|line| line.cells(name, units::traffic).into());
         section(&[&facet.heading().to_uppercase(), "SHARE", "TRAFFIC"], rows)?;
     }
-    makeup.described.iter().try_for_each(|it| output::line(format!("\n{}", it.caveat(units::moment))))
+    Ok(())
 }

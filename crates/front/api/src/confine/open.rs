@@ -57,6 +57,7 @@ pub(super) fn route(method: &Method, route: &str) -> Option<(bool, Answer)> {
         "/whoami" => (false, Json(&["name role customer"])),
         "/windows/{epoch}" | "/minutes/{epoch}" | "/series/seconds" => (true, Json(&[AMOUNTS, TRAFFIC])),
         "/series/minutes" => (true, Json(&[AMOUNTS, TRAFFIC, USAGE])),
+        "/describe" => (true, Json(&[AMOUNTS, STORY, "seconds complete kinds destinations tcp_flags"])),
         "/customers" => (true, Json(&[AMOUNTS, ROWS])),
         "/lookup/{address}" => (false, Json(&[AMOUNTS, ROWS])),
         "/rules" | "/alerts" => (true, Json(&[AMOUNTS, RULE, LIVE, "rules alerts paused"])),

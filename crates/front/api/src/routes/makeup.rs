@@ -30,6 +30,12 @@ pub struct Makeup {
     pub lengths: Vec<Share>,
     /// Such as `syn,ack`, or `none`.
     pub tcp_flags: Vec<Share>,
+    /// Such as `ntp`, `syn` or `udp`. An attack has neither these nor `destinations`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub kinds: Vec<Share>,
+    /// Each is a host, or a wider network if the traffic is scattered.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub destinations: Vec<Share>,
     /// What the lists rest on. Null if the flood has not been described, or that was not recorded.
     pub described: Option<Described>,
 }
@@ -62,13 +68,18 @@ pub struct Described {
 
 impl Makeup {
     pub(super) fn of(description: &Description) -> Self {
+        Self::over(description, 1)
+    }
+
+    /// From a description whose volumes are those of so many seconds.
+    pub(super) fn over(description: &Description, seconds: u32) -> Self {
         let &Description { at, total, samples, is_whole, ref facets, is_full_rate } = description;
         let rounded = |share: f64| (share * 1000.0).round() / 1000.0;
         let share = |packets: u64| rounded(packets as f64 / total.packets as f64);
         // A lower bound must hold whatever the luck of the draw.
         let is_bound = !is_full_rate && samples > 0;
-        let shown =
-            |it: Volume| if is_bound { it.times((1.0 + 2.0 * description.margin()).recip()) } else { it };
+        let divisor = f64::from(seconds) * if is_bound { 1.0 + 2.0 * description.margin() } else { 1.0 };
+        let shown = |it: Volume| it.times(divisor.recip());
         let list = |facet| {
             let parts = facets.get(&facet).into_iter().flat_map(|parts| &parts.heaviest);
             Vec::from_iter(parts.map(|part| Share {
@@ -91,6 +102,8 @@ impl Makeup {
             destination_ports: list(Facet::DestinationPorts),
             lengths: list(Facet::Lengths),
             tcp_flags: list(Facet::TcpFlags),
+            kinds: list(Facet::Kinds),
+            destinations: list(Facet::Destinations),
             described: (samples > 0).then(|| Described {
                 at,
                 traffic: shown(total),
@@ -107,6 +120,8 @@ impl Makeup {
     /// The lists of which anything is known. Each ends with its `others` and its `unknown`, which have only a share.
     pub fn tables(&self) -> impl Iterator<Item = (Facet, Vec<Line<'_>>)> {
         let lists = [
+            (Facet::Kinds, &self.kinds),
+            (Facet::Destinations, &self.destinations),
             (Facet::Exporters, &self.exporters),
             (Facet::Interfaces, &self.interfaces),
             (Facet::SourceAsns, &self.source_asns),
@@ -154,11 +169,11 @@ impl Line<'_> {
 impl Described {
     /// How far the shares can be trusted.
     pub fn caveat(&self, moment: impl Fn(Time) -> String) -> String {
-        let Self { at, samples, margin, complete, .. } = *self;
-        let lack = if complete { "" } else { " Some routers' traffic may be missing from them." };
-        let (at, points) = (moment(at), (100.0 * margin).ceil());
-        format!(
-            "Shares are of the flood's packets at {at}, from {samples} samples, to within {points} points.{lack}"
-        )
+        let lack = if self.complete { "" } else { " Some routers' traffic may be missing from them." };
+        format!("Shares are of the flood's packets at {}, {}.{lack}", moment(self.at), self.precision())
+    }
+
+    pub fn precision(&self) -> String {
+        format!("from {} samples, to within {} points", self.samples, (100.0 * self.margin).ceil())
     }
 }

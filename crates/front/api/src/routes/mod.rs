@@ -5,6 +5,7 @@ pub mod attacks;
 mod by_hand;
 pub mod cluster;
 pub mod customers;
+pub mod describe;
 pub mod drains;
 pub mod explain;
 mod hearing;
@@ -60,6 +61,7 @@ pub(crate) fn all() -> OpenApiRouter<Api> {
         .routes(routes!(traffic::seconds))
         .routes(routes!(history::minutes))
         .routes(routes!(traffic::peaks))
+        .routes(routes!(describe::describe))
         .routes(routes!(rules::list, rules::block))
         .routes(routes!(rules::history))
         .routes(routes!(review::review, review::try_out))

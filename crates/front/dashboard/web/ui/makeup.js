@@ -5,6 +5,11 @@ import { bounded, rate, time } from "../format.js";
 import { bar, empty, mainPanel, table } from "./parts.js";
 
 /** @type {[Facet, string][]} */
+const KINDS = [
+  ["kinds", "Kind of traffic"],
+  ["destinations", "Destination"],
+];
+/** @type {[Facet, string][]} */
 const SOURCES = [
   ["exporters", "Router"],
   ["interfaces", "Interface"],
@@ -25,7 +30,7 @@ function tables(makeup, facets) {
   return facets.flatMap(([facet, heading]) => {
     const [others, unknown] = [makeup.described?.others[facet], makeup.described?.unknown[facet]];
     /** @type {{ name: Child, share?: number, volume?: Volume }[]} */
-    const lines = makeup[facet].map((part) => ({
+    const lines = (makeup[facet] ?? []).map((part) => ({
       name: part.label ? [part.label, " ", h("span.muted", null, part.key)] : part.key,
       share: part.share,
       volume: part,
@@ -52,11 +57,15 @@ function tables(makeup, facets) {
 }
 
 /** @param {Makeup} makeup */
+export const kindTables = (makeup) => tables(makeup, KINDS);
+/** @param {Makeup} makeup */
+export const sourceTables = (makeup) => tables(makeup, SOURCES);
+/** @param {Makeup} makeup */
 export const packetTables = (makeup) => tables(makeup, PACKETS);
 
 /** @param {Makeup} makeup */
 export function sourcesPanel(makeup, title = "Where it comes from") {
-  const [content, { described }] = [tables(makeup, SOURCES), makeup];
+  const [content, { described }] = [sourceTables(makeup), makeup];
   return mainPanel(
     title,
     described && `at ${time(described.at)}, ±${Math.ceil(100 * described.margin)} points`,

@@ -87,6 +87,7 @@ export function trafficView(query) {
           `Pinned to ${period(source.at, source.isLive ? 1 : 60)} ✕`,
         ),
       source.isHeld && h("a.button.warn", { href: changed({ end: null, at: null }) }, "In the past ✕"),
+      h("a.button", { href: link("describe", scope.query) }, "Describe"),
       controls(source, protocol),
     );
     const note = source.history()?.note;

@@ -224,6 +224,17 @@ impl Profile {
         }
     }
 
+    /// How many of the last so many periods that have ended are known, and their specimens.
+    pub(super) fn latest(&self, periods: i64) -> (i64, impl Iterator<Item = Sampled>) {
+        let known =
+            (1..=periods.min(i64::from(PERIODS) - 1)).filter(|age| self.known >> age & 1 == 1).count();
+        let entries = self.entries.iter().filter(move |it| i64::from(it.age) <= periods);
+        (
+            known as i64,
+            entries.map(|&Entry { portion, host, source, tag, .. }| Sampled { portion, host, source, tag }),
+        )
+    }
+
     /// About `most` specimens of a target's hosts that `is_own` picks, less those which narrower rules hit.
     pub(super) fn describe(
         &self,
