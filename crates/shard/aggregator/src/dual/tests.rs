@@ -333,7 +333,7 @@ fn finds_a_copy_among_400_routers(late: u64, lasts: u64, one_in: u64) -> bool {
             links.add(
                 Feed::new(source, 0),
                 &clues,
-                (|_| true, |_| false),
+                (|_| true, |_| None),
                 Instant::default() + Duration::from_secs(second),
             );
         }
@@ -386,7 +386,7 @@ fn copies_that_are_five_minutes_late_are_found_within_a_third_of_a_second() {
                 links.add(
                     Feed::new(source, 0),
                     &tick_of(source, router, (ms, late)),
-                    (|_| true, |_| false),
+                    (|_| true, |_| None),
                     Instant(ms * 1000),
                 );
             }
@@ -443,7 +443,7 @@ fn order_does_not_link_two_feeds_that_have_had_one_series_at_different_times() {
                 series: vec![(hash, stamp)],
                 singles: Vec::new(),
             };
-            links.add(feed, &clues, (|_| true, |_| false), Instant(0));
+            links.add(feed, &clues, (|_| true, |_| None), Instant(0));
         }
         links.are_linked(feeds[0], feeds[1])
     });
