@@ -157,6 +157,7 @@ the sketch. The files follow the data's path.
 - [Three real exporters, steady and stopped](three-real-exporters.md)
 - [Separate machines, and ten times the carrier](scale.md)
 - [The whole carrier, with a machine failing](whole-carrier.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Straight to the shards, or through a tier](topology.md)
 - [Keeping the truth of 12 million records a second](simulated-traffic.md)
 - [A benchmark on the carrier's real traffic](benchmark.md)
