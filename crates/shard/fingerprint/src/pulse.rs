@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use crate::unlikeness;
+
 /// Traffic is given in steps of this many milliseconds.
 pub const STEP_MS: u16 = 25;
 /// The steps in the shortest flood.
@@ -16,7 +18,6 @@ pub const UNEVEN: f32 = 5.0;
 /// have so many samples.
 pub fn find(steps: &[f32], samples: f32) -> Option<Range<usize>> {
     let all: f32 = steps.iter().sum();
-    let term = |found: f32, even: f32| if found > 0.0 { found * (found / even).ln() } else { 0.0 };
     let mut plainest = (UNEVEN, None);
     for start in (0..steps.len()).filter(|start| steps[*start] > 0.0) {
         let mut inside = 0.0;
@@ -25,7 +26,7 @@ pub fn find(steps: &[f32], samples: f32) -> Option<Range<usize>> {
             inside += step;
             let (found, even) = (inside / all, length as f32 / steps.len() as f32);
             if found > even.max(0.5) {
-                let evidence = samples * (term(found, even) + term(1.0 - found, 1.0 - even));
+                let evidence = unlikeness(samples, found, even);
                 if evidence > plainest.0 {
                     plainest = (
                         evidence,

@@ -3,7 +3,7 @@
 use floodwall_model::{Fingerprint, Portion, Selector};
 use itertools::Itertools;
 
-use crate::{RISEN, Timeline};
+use crate::{RISEN, Timeline, unlikeness};
 
 /// So many samples are kept of each end.
 const KEPT: usize = 48;
@@ -29,11 +29,7 @@ impl Ends {
                 (hit, all, squares) =
                     (hit + packets * f32::from(is_hit), all + packets, squares + packets * packets);
             }
-            let term =
-                |found: f32, expected: f32| if found > 0.0 { found * (found / expected).ln() } else { 0.0 };
-            let evidence =
-                all * all / squares * (term(hit / all, whole) + term(1.0 - hit / all, 1.0 - whole));
-            hit / all < whole / 2.0 && evidence >= RISEN
+            hit / all < whole / 2.0 && unlikeness(all * all / squares, hit / all, whole) >= RISEN
         })
     }
 }

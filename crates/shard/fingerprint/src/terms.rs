@@ -13,9 +13,11 @@ use itertools::Itertools;
 use crate::SUPPORT;
 use crate::cells::{Bits, Cells, Field};
 
-const LENGTHS: [u64; 18] =
+pub(crate) const LENGTHS: [u64; 18] =
     [0, 48, 64, 96, 128, 192, 256, 384, 512, 640, 768, 1024, 1152, 1280, 1408, 1536, 2048, 16384];
 const PORTS: [u64; 7] = [0, 1024, 8192, 16384, 32768, 49152, 65536];
+/// The fields in which a gap is looked for, each with the size of the block that a usual value keeps free, and its end.
+const GAPS: [(Field, (u64, u64)); 2] = [(Field::Length, (32, 16384)), (Field::DstPort, (1024, 65536))];
 /// Masks with the values that they must give: SYN alone, SYN with ACK, RST, and ACK with neither.
 const FLAGS: [(u8, u8); 4] = [(0x12, 0x02), (0x12, 0x12), (0x04, 0x04), (0x16, 0x10)];
 /// The same for anything without ACK, which a union of flags can still show.
@@ -39,6 +41,8 @@ pub(crate) struct Term {
 pub(crate) struct Base {
     pub(crate) whole: Term,
     pub(crate) groups: Vec<Vec<Term>>,
+    /// The widest ranges of one field in it that no usual sample is in.
+    pub(crate) gaps: Vec<Selector>,
 }
 
 /// How many entries a selector takes in a TCAM, which holds a range as aligned blocks.
@@ -66,7 +70,8 @@ impl Base {
             _ => true,
         };
         let groups = Field::ALL.into_iter().filter(is_open).map(|field| maker.group(field));
-        Self { whole, groups: groups.filter(|group| !group.is_empty()).collect() }
+        let gaps = GAPS.into_iter().flat_map(|(field, blocks)| maker.gaps(field, blocks)).collect();
+        Self { whole, groups: groups.filter(|group| !group.is_empty()).collect(), gaps }
     }
 }
 
@@ -131,16 +136,30 @@ impl Maker<'_> {
         terms.collect()
     }
 
+    fn within(&self, field: Field, first: u64, last: u64) -> Selector {
+        let (any, range) = (Selector::whole(self.whole.selector.protocol), Some((first as u16, last as u16)));
+        match field {
+            Field::SrcPort => Selector { src_port: range, ..any },
+            Field::DstPort => Selector { dst_port: range, ..any },
+            _ => Selector { length: range, ..any },
+        }
+    }
+
+    fn gaps(&self, field: Field, (block, end): (u64, u64)) -> Vec<Selector> {
+        let used = self.usual.values(field, self.whole.usual);
+        let around = used.iter().map(|it| it / block * block).dedup().flat_map(|it| [it, it + block]);
+        let edges = around.chain(self.edges(field)).filter(|it| *it <= end).sorted_unstable().dedup();
+        let under = |edge: &u64| used.partition_point(|it| it < edge);
+        let each = edges.chunk_by(under);
+        let each = each.into_iter().filter_map(|(_, edges)| edges.minmax().into_option());
+        each.filter(|(first, next)| first < next && !used.is_empty())
+            .filter_map(|(first, next)| self.whole.selector.and(self.within(field, first, next - 1)))
+            .filter(|it| self.usual.hit_by(it).count() == 0)
+            .collect()
+    }
+
     fn ranges(&self, field: Field, values: &[u64]) -> Vec<Term> {
-        let within = |first: u64, last: u64| {
-            let (any, range) =
-                (Selector::whole(self.whole.selector.protocol), Some((first as u16, last as u16)));
-            match field {
-                Field::SrcPort => Selector { src_port: range, ..any },
-                Field::DstPort => Selector { dst_port: range, ..any },
-                _ => Selector { length: range, ..any },
-            }
-        };
+        let within = |first, last| self.within(field, first, last);
         // A flood on one port is likely to aim at a service there, and clients have more ports than lengths.
         let breadth = match field {
             Field::DstPort => 0.5,

@@ -200,7 +200,8 @@ impl Detector {
         let is_leak = proof.is_some() && whole != covered && classes == covered.as_matched();
         let end = if proof.is_some() { choice.proof.flood.end } else { self.slice(now) + 1 };
         let proved = if proof.is_some() { choice.taken.classes } else { ClassSet::NONE };
-        let unfitted = Unfitted { span: choice.onset..end, is_leak, proved };
+        let unfitted =
+            Unfitted { span: choice.onset..end, is_leak, proved, worth: choice.proof.worth as f32 };
         let crossing = (classes != covered.as_matched() || is_leak).then(|| {
             let shares = rest.as_ref().map_or(&finding.shares, |rest| &rest.shares);
             let crossing = self.crossing(case, shares, &choice.proof, covered, classes);

@@ -42,6 +42,8 @@ pub(super) struct Proof {
     pub(super) load: f64,
     /// The span that is least likely to be chance.
     pub(super) flood: Range<Slice>,
+    /// The limit's.
+    pub(super) worth: f64,
 }
 
 #[derive(Default)]
@@ -129,7 +131,8 @@ pub(super) fn prove_with(
                 (evidence, flood) = found;
             }
         }
-        let proof = Proof { limit: *limit, second: end - SECOND..end, load: trial.load(end), flood };
+        let (second, worth) = (end - SECOND..end, trial.all.worth);
+        let proof = Proof { limit: *limit, second, load: trial.load(end), flood, worth };
         if evidence >= chance::THRESHOLD && proof.load > best {
             (best, verdict.proof) = (proof.load, Some(proof.clone()));
         }

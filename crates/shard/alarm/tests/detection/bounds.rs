@@ -1,6 +1,8 @@
 //! How often random sampling makes a rule's matches wrong.
 
+use floodwall_model::Protocol;
 use floodwall_model::chance::protected_load;
+use floodwall_sketch::Sample;
 use ipnet::IpNet;
 use itertools::iproduct;
 
@@ -36,36 +38,73 @@ fn pairs() -> [(Vec<Kind>, Vec<Kind>); 5] {
     ]
 }
 
-/// Of floods at 2 and 6 times a limit that is worth 100, beside a service at some load: how many there were, and for each whose
-/// first filter left the limit, how many milliseconds it was until a filter did not.
-fn first_filters(own: f64, seeds: std::ops::Range<u64>) -> (usize, Vec<i64>) {
-    let (mut all, mut leaks) = (0, Vec::new());
-    for (seed, (service, flood), load) in iproduct!(seeds, pairs(), [2.0, 6.0]) {
-        let mut shard = with_worth(100, seed * 1000 + all as u64 % 10);
-        shard.carry(&victim(), &service, 100.0 * own, 0..ONSET + 3000);
-        shard.carry(&victim(), &flood, 100.0 * load, ONSET..ONSET + 3000);
-        let is_stopped = |shard: &Shard, ms: i64| {
-            own * (1.0 - shard.dropped(host(), &service, ms))
-                + load * (1.0 - shard.dropped(host(), &flood, ms))
-                < 1.0
-        };
-        shard.play_until(ONSET + 1000);
-        let first_ms = shard.changes[0].0.ms_since(START);
-        if !is_stopped(&shard, first_ms) {
-            shard.play_until(ONSET + 3000);
-            let mut changes = shard.changes.iter().map(|(at, _)| at.ms_since(START));
-            let stopped_ms = changes.find(|ms| is_stopped(&shard, *ms));
-            leaks.push(stopped_ms.map_or(i64::MAX, |ms| ms - first_ms));
-        }
-        all += 1;
+/// A flood of three seconds at some load, beside a service at its own.
+struct Trial {
+    shard: Shard,
+    service: (Vec<Kind>, f64),
+    flood: (Vec<Kind>, f64),
+}
+
+impl Trial {
+    fn new(seed: u64, service: (Vec<Kind>, f64), flood: (Vec<Kind>, f64)) -> Self {
+        let mut shard = with_worth(100, seed);
+        shard.carry(&victim(), &service.0, 100.0 * service.1, 0..ONSET + 3000);
+        shard.carry(&victim(), &flood.0, 100.0 * flood.1, ONSET..ONSET + 3000);
+        Self { shard, service, flood }
     }
-    (all, leaks)
+
+    fn is_stopped(&self, ms: i64) -> bool {
+        let left = |(mix, load): &(Vec<Kind>, f64)| load * (1.0 - self.shard.dropped(host(), mix, ms));
+        left(&self.service) + left(&self.flood) < 1.0
+    }
+
+    fn changes_ms(&self) -> impl Iterator<Item = i64> {
+        self.shard.changes.iter().map(|(at, _)| at.ms_since(START))
+    }
+}
+
+/// Picks the samples of the third pair's vector in TCP, which its service has none like.
+fn is_bare_ack(sample: &Sample) -> bool {
+    sample.shape.headers().dst_port == Some(10011) && sample.bytes == 40
+}
+
+/// How many floods there were, and for each whose first filter left the limit, how many milliseconds it was until a filter did not.
+#[derive(Debug, Default)]
+struct FirstFilters {
+    all: usize,
+    leaks: Vec<i64>,
+    /// Those that would have held but for a protocol with under six samples of the flood, which
+    /// [no filter may take](a_few_new_packets_in_another_protocol_are_a_client_until_they_go_on).
+    untold: Vec<i64>,
+}
+
+/// Plays floods at 2 and 6 times a limit that is worth 100, beside a service at some load.
+fn first_filters(own: f64, seeds: std::ops::Range<u64>) -> FirstFilters {
+    let mut found = FirstFilters::default();
+    for (seed, (service, flood), load) in iproduct!(seeds, pairs(), [2.0, 6.0]) {
+        let mut trial = Trial::new(seed * 1000 + found.all as u64 % 10, (service, own), (flood, load));
+        let acks = trial.shard.samples.iter().filter(|(_, it)| is_bare_ack(it));
+        let sixth_ms = acks.map(|(at, _)| at.ms_since(START)).nth(5);
+        trial.shard.play_until(ONSET + 1000);
+        let first_ms = trial.changes_ms().next().unwrap();
+        if !trial.is_stopped(first_ms) {
+            trial.shard.play_until(ONSET + 3000);
+            let lasted_ms =
+                trial.changes_ms().find(|ms| trial.is_stopped(*ms)).map_or(i64::MAX, |ms| ms - first_ms);
+            trial.flood.0.retain(|it| it.protocol == 17);
+            let is_untold = sixth_ms >= Some(first_ms) && trial.is_stopped(first_ms);
+            if is_untold { &mut found.untold } else { &mut found.leaks }.push(lasted_ms);
+        }
+        found.all += 1;
+    }
+    found
 }
 
 fn assert_first_filters_hold(own: f64) {
-    let (all, leaks) = first_filters(own, 0..60);
-    assert!(100 * leaks.len() < all, "too many left the limit: {leaks:?} of {all}");
-    assert!(leaks.iter().all(|ms| *ms < i64::MAX), "one was not widened within three seconds of its onset");
+    let found = first_filters(own, 0..60);
+    assert!(100 * found.leaks.len() < found.all, "too many left the limit: {found:?}");
+    let are_widened = found.leaks.iter().chain(&found.untold).all(|ms| *ms < i64::MAX);
+    assert!(are_widened, "one was not widened within three seconds of its onset: {found:?}");
 }
 
 #[test]
@@ -74,63 +113,130 @@ fn under_one_first_filter_in_a_hundred_leaves_the_limit_and_those_are_widened_in
 }
 
 #[test]
-#[should_panic(expected = "too many left the limit")]
-fn known_issue_under_one_first_filter_in_a_hundred_leaves_the_limit_beside_a_busy_service() {
+fn under_one_first_filter_in_a_hundred_leaves_the_limit_beside_a_busy_service() {
     assert_first_filters_hold(0.7);
 }
 
-/// Six seconds of a flood, a part of which imitates the service and lifts it to some load.
-fn beside_a_mimic(worth: u64, (own, load): (f64, f64), seed: u64) -> Shard {
-    let (mut shard, service, end) = (with_worth(worth, seed), &voice()[..1], ONSET + 6000);
+/// Until the first filter both send the same. A rule may match only the protocols that carry its flood.
+#[test]
+fn a_few_new_packets_in_another_protocol_are_a_client_until_they_go_on() {
+    for seed in 0..10 {
+        let [vector, client] = [true, false].map(|goes_on| {
+            let (service, flood) = pairs()[2].clone();
+            let (mut trial, mut acks) = (Trial::new(seed, (service, 0.7), (flood, 6.0)), 0);
+            trial.shard.samples.retain(|(at, it)| {
+                acks += usize::from(is_bare_ack(it));
+                !is_bare_ack(it) || if at.ms_since(START) < ONSET + 300 { acks <= 3 } else { goes_on }
+            });
+            trial.shard.play_until(ONSET + 3000);
+            trial
+        });
+        assert!(vector.changes_ms().next() < Some(ONSET + 300));
+        assert_eq!(client.shard.rules[&host()], Protocol::Udp.classes(), "{}", client.shard.story());
+        let dropped = [300, 3000].map(|ms| vector.shard.dropped(host(), &vector.flood.0[2..], ONSET + ms));
+        assert_eq!(dropped, [0.0, 1.0], "{}", vector.shard.story());
+    }
+}
+
+/// A flood, a part of which imitates the service and lifts it to some load. The rest has a load of its own, and is easily told.
+fn with_a_mimic(worth: u64, [own, load, rest]: [f64; 3], seed: u64, end: i64) -> Shard {
+    let (mut shard, service) = (with_worth(worth, seed), &voice()[..1]);
     shard.carry(&victim(), service, own * worth as f64, 0..end);
     shard.carry(&victim(), service, (load - own) * worth as f64, ONSET..end);
-    shard.carry(&victim(), &[udp(1.0, HIGH, 9987, 1200..=1200)], 2.0 * worth as f64, ONSET..end);
-    shard.play_until(end);
+    shard.carry(&victim(), &[udp(1.0, HIGH, 9987, 1200..=1200)], rest * worth as f64, ONSET..end);
     shard
 }
 
-/// In how many of some runs over a twentieth of the service is dropped in the end.
+/// Six seconds of that, with a rest of twice the limit.
+fn beside_a_mimic(worth: u64, (own, load): (f64, f64), seed: u64) -> Shard {
+    let mut shard = with_a_mimic(worth, [own, load, 2.0], seed, ONSET + 6000);
+    shard.play_until(ONSET + 6000);
+    shard
+}
+
+/// When a filter first dropped over some share of the service.
+fn hit_ms(shard: &Shard, share: f64) -> Option<i64> {
+    let mut changes = shard.changes.iter().map(|(at, _)| at.ms_since(START));
+    changes.find(|ms| shard.dropped(host(), &voice()[..1], *ms) > share)
+}
+
+/// In how many of some runs over a twentieth of the service is ever dropped.
 fn services_hit(worth: u64, loads: (f64, f64), runs: u64) -> usize {
-    (0..runs)
-        .filter(|seed| {
-            beside_a_mimic(worth, loads, *seed).dropped(host(), &voice()[..1], ONSET + 6000) > 0.05
-        })
-        .count()
+    (0..runs).filter_map(|seed| hit_ms(&beside_a_mimic(worth, loads, seed), 0.05)).count()
 }
 
 #[test]
-fn a_mimic_that_lifts_its_target_a_fifth_over_the_limit_is_stopped_in_three_seconds() {
-    for (worth, seed) in iproduct!([100, 400], 0..20) {
-        let (shard, service) = (beside_a_mimic(worth, (0.7, 1.2), seed), &voice()[..1]);
-        let left = 1.2 * (1.0 - shard.dropped(host(), service, ONSET + 3000));
-        assert!(left < 1.0, "{worth}, {seed}: {left}{}", shard.story());
-    }
-}
-
-#[test]
-#[should_panic(expected = "the service is hit")]
-fn known_issue_a_mimic_that_lifts_its_target_only_to_the_protected_load_costs_the_service_nothing() {
-    for worth in [150, 100, 400] {
-        assert_eq!(services_hit(worth, (0.4, protected_load(worth as f64)), 10), 0, "the service is hit");
-    }
-}
-
-#[test]
-#[ignore = "prints a table, and takes minutes"]
-fn table() {
+fn a_mimic_that_lifts_its_target_only_to_the_protected_load_costs_the_service_nothing() {
     for (worth, own) in iproduct!([100, 150, 400], [0.4, 0.7]) {
-        for load in [0.75, protected_load(worth as f64)] {
-            let hit = services_hit(worth, (own, load), 40);
-            println!("worth {worth}, {own} lifted to {load}: the service is hit in {hit} of 40");
+        assert_eq!(services_hit(worth, (own, protected_load(worth as f64)), 10), 0, "{worth}, {own}");
+    }
+}
+
+#[test]
+fn a_mimic_that_lifts_its_target_by_half_over_the_limit_is_stopped_in_three_seconds() {
+    for (worth, seed) in iproduct!([100, 400], 0..20) {
+        let shard = beside_a_mimic(worth, (0.7, 1.5), seed);
+        assert!(
+            hit_ms(&shard, 1.0 / 3.0).is_some_and(|ms| ms <= ONSET + 3000),
+            "{worth}, {seed}{}",
+            shard.story()
+        );
+    }
+}
+
+#[test]
+fn a_mimic_a_fifth_over_the_limit_is_stopped_in_three_seconds_or_within_one_of_its_proof() {
+    let mut late = 0;
+    for (worth, seed) in iproduct!([100, 400], 0..20) {
+        let stopped_ms = hit_ms(&beside_a_mimic(worth, (0.7, 1.2), seed), 1.0 / 6.0).unwrap_or(ONSET + 6000);
+        if stopped_ms > ONSET + 3000 {
+            let mut alone = with_a_mimic(worth, [0.7, 1.2, 0.0], seed, ONSET + 6000);
+            assert_eq!(alone.play_until(stopped_ms - 1000), [], "{worth}, {seed}: {stopped_ms}");
+            late += 1;
         }
+    }
+    assert!(late <= 4, "{late} of 40");
+}
+
+/// For a second the service's packets come at 1.05 times the limit, which 0.85 times gives in one second of fifty. The first filter
+/// must spare them in one case and drop them in the other. Doubt costs time, and never a false block.
+#[test]
+fn a_mimic_that_is_barely_over_the_limit_is_spared_until_it_differs_from_a_protected_one() {
+    for seed in 0..10 {
+        let [protected, flood] = [0.85, 1.5].map(|load| {
+            let (mut shard, service) = (with_worth(100, seed), &voice()[..1]);
+            shard.carry(&victim(), service, 70.0, 0..ONSET);
+            shard.carry(&victim(), &[udp(1.0, HIGH, 9987, 1200..=1200)], 200.0, ONSET..ONSET + 6000);
+            let first = shard.samples.len();
+            shard.carry(&victim(), service, 300.0, ONSET..ONSET + 1000);
+            shard.samples.truncate(first + 105);
+            for ((at, sample), nth) in shard.samples[first..].iter_mut().zip(0..) {
+                *at = START.plus_ms(ONSET + nth * 1000 / 105);
+                (sample.start, sample.end) = (*at, *at);
+            }
+            shard.carry(&victim(), service, 100.0 * load, ONSET + 1000..ONSET + 6000);
+            shard.play();
+            shard
+        });
+        assert_eq!(protected.changes[0], flood.changes[0]);
+        assert_eq!(hit_ms(&protected, 0.05), None, "{}", protected.story());
+        assert!(hit_ms(&flood, 1.0 / 3.0).is_some_and(|ms| ms <= ONSET + 3000), "{}", flood.story());
     }
 }
 
 #[test]
 #[ignore = "a measurement"]
-fn rate_of_first_filters() {
+fn table_of_mimics() {
+    for (worth, own) in iproduct!([100, 150, 400], [0.4, 0.7]) {
+        let hit = services_hit(worth, (own, protected_load(worth as f64)), 500);
+        println!("worth {worth}, {own} lifted to the protected load: the service is hit in {hit} of 500");
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn table_of_first_filters() {
     for own in [0.4, 0.7] {
-        let (all, leaks) = first_filters(own, 1000..1200);
-        println!("{} of {all} first filters left the limit, for {leaks:?} ms", leaks.len());
+        println!("{own}: {:?}", first_filters(own, 1000..1200));
     }
 }

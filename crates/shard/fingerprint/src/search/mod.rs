@@ -3,13 +3,16 @@
 //! It adds, one at a time, the match with the most rise less a price times its share of the usual traffic. If that leaves too
 //! much, it starts again at a lower price. All traffic is in loads, so the limit is one.
 
+mod margin;
+
 use floodwall_model::{Fingerprint, Portion, Selector};
 use itertools::Itertools;
 
+use crate::burden::{Burden, CHEAP};
 use crate::cells::{Bits, Cells, Weights};
 use crate::measure::Measure;
 use crate::terms::{Base, Term, entries};
-use crate::{PLAIN, RISEN, SUPPORT, surprise};
+use crate::{PLAIN, RISEN, SUPPORT, surprise, unlikeness};
 
 /// The shares of the flood that a share of the usual traffic is worth, in the order in which they are tried.
 pub(crate) const PRICES: [f32; 5] = [32.0, 8.0, 2.0, 0.5, 0.1];
@@ -25,6 +28,12 @@ const LARGE: f32 = 20.0;
 const OPENING: f32 = 10.0;
 /// The share of the usual traffic that it is worth to be rid of matches that may fail.
 const INSURANCE: f32 = 0.05;
+/// Matches that leave this part of a proved flood have not answered it.
+const UNANSWERED: f32 = 0.8;
+/// Two answers whose harm differs by less than this are as cheap as each other.
+const SLIGHT: f32 = 0.03;
+/// The traffic beside a match is taken to have risen by at most one time for so many usual samples.
+const PER_LIFT: f32 = 8.0;
 /// What setting up a search costs for each portion and base, in tried matches.
 const SETTING_UP: usize = 8;
 
@@ -55,6 +64,8 @@ pub(crate) struct Search {
     means: [f32; 2],
     /// The rule's matches, which were not fitted to these samples.
     pub(crate) kept: Vec<Selector>,
+    /// What it takes to drop much of the service. It is `None` where no answer has to stop a flood by itself.
+    pub(crate) burden: Option<Burden>,
     /// How many matches have been tried.
     pub(crate) work: usize,
 }
@@ -69,16 +80,21 @@ pub(crate) fn range_ends(matches: &[Selector]) -> f32 {
     2.0 * ranges.filter(|(first, last)| first < last).count() as f32
 }
 
-/// Each term is a way out for the flood. So only a match's last one may stay though it spares no traffic that was seen.
+/// Each term is a way out for the flood. So only a match's last one may stay though it spares no traffic that was seen,
+/// or is a range that spares no more of the service than of the flood but for chance.
 fn fewest(whole: Term, mut terms: Vec<&Term>) -> impl Iterator<Item = &Term> {
     terms.sort_by(|one, other| {
         one.selector.src.cmp(&other.selector.src).then(one.breadth.total_cmp(&other.breadth))
     });
     let harmed = |terms: &[&Term]| terms.iter().fold(whole.usual, |all, term| all & term.usual);
+    let hit = |terms: &[&Term]| terms.iter().fold(whole.now, |all, term| all & term.now).count() as f32;
     for place in (0..terms.len()).rev() {
         let mut others = terms.clone();
-        others.remove(place);
-        if !others.is_empty() && harmed(&others) == harmed(&terms) {
+        let is_range = range_ends(&[others.remove(place).selector]) > 0.0;
+        let [without, with] = [&others, &terms].map(|it| harmed(it).count() as f32);
+        let (of_service, of_flood) = (with / without, hit(&terms) / hit(&others));
+        let is_luck = of_service >= of_flood || unlikeness(without, of_service, of_flood) < RISEN;
+        if !others.is_empty() && (with == without || (is_range && is_luck)) {
             terms = others;
         }
     }
@@ -117,6 +133,7 @@ impl Search {
             outside,
             heard,
             kept: Vec::new(),
+            burden: None,
             rise,
             scale: rise.min(5.0),
             means: [mean(now), mean(before).max(0.002)],
@@ -129,6 +146,7 @@ impl Search {
         let mut tried = Vec::new();
         for price in PRICES {
             let matches = self.extend(kept, most, price);
+            let matches = if self.burden.is_some() { self.with_margin(matches, most) } else { matches };
             let is_done = !matches.is_empty() && self.is_enough(&matches) && self.stops(&matches, need);
             let is_done = is_done && (price < PRICES[1] || !self.may_fail(&matches));
             tried.extend(Some(matches).filter(|it| !it.is_empty()));
@@ -137,7 +155,8 @@ impl Search {
             }
         }
         let is_used = |base: &&Term| {
-            self.has_risen(base.now, base.usual) || kept.iter().any(|it| base.selector.holds(*it))
+            self.has_risen([base.now, base.usual], [base.now, base.usual], 0.0)
+                || kept.iter().any(|it| base.selector.holds(*it))
         };
         let wholes = || self.bases.iter().map(|base| &base.whole);
         for coarse in [wholes().filter(is_used).collect_vec(), wholes().collect()] {
@@ -147,15 +166,37 @@ impl Search {
         self.best(tried, need)
     }
 
-    /// Of answers that all leave too much, the best leaves the least.
+    /// Of answers that all leave too much, the best leaves the least. Until every cheap one has failed, a dear one does not
+    /// count, and nor does one that takes more of the service where that has not risen.
     pub(crate) fn best(&self, tried: impl IntoIterator<Item = Vec<Selector>>, need: Need) -> Vec<Selector> {
         let rank = |it: &[Selector]| {
             (if self.stops(it, need) { 0.0 } else { self.most_left(it, need) }, self.regret(it))
         };
-        let ranked = tried.into_iter().filter(|it| !it.is_empty()).map(|it| (rank(&it), it));
+        let mut tried = tried.into_iter().filter(|it| !it.is_empty()).collect_vec();
+        let cheap = tried.iter().filter(|it| self.harm(it) <= CHEAP && !self.has_failed(it));
+        if let Some(cheap) = cheap.min_by(|one, other| self.harm(one).total_cmp(&self.harm(other))) {
+            let (harm, left) = (self.harm(cheap), self.left_by(cheap));
+            tried.retain(|it| {
+                let [now, usual] = self.left_by(it);
+                let more = [left[0].without(now), left[1].without(usual)];
+                self.harm(it) <= (harm + SLIGHT).min(CHEAP)
+                    || (self.harm(it) <= CHEAP && self.has_risen(more, left, 0.0))
+            });
+        }
+        let ranked = tried.into_iter().map(|it| (rank(&it), it));
         let best =
             ranked.min_by(|(one, _), (other, _)| one.0.total_cmp(&other.0).then(one.1.total_cmp(&other.1)));
         best.map(|(_, matches)| matches).unwrap_or_default()
+    }
+
+    /// Whether what some matches leave meets the burden.
+    fn has_failed(&self, matches: &[Selector]) -> bool {
+        let (left, open) = (self.now.left_by(matches), self.now.left_by(&self.kept));
+        let (load, room) = (self.now.loads.sum(left), self.room(matches) - self.outside);
+        self.burden.is_none_or(|it| {
+            (it.is_proved && load >= UNANSWERED * self.now.loads.sum(open))
+                || it.is_met(left.count() as f32, load, room)
+        })
     }
 
     /// Adds the matches that are worth a price, until there are enough or `most`.
@@ -193,6 +234,7 @@ impl Search {
         let doubt = self.now.loads.sum(whole.now) / whole.now.count() as f32 / self.scale;
         // By the rule of three, no usual sample need have shown this share, of which a match hits its breadth.
         let unseen = 1.0 / (3 + self.usual.all.count()) as f32;
+        let spent = self.harms.sum(self.usual.all.without(left[1]));
         let (groups, any) = (base.groups.len().max(1), Term { breadth: 1.0, entries: 1, ..whole });
         let (mut taken, mut score, mut unchanged) = (vec![None::<&Term>; groups], f32::MIN, 0);
         for turn in (0..groups).cycle().skip(first) {
@@ -224,7 +266,7 @@ impl Search {
                     continue;
                 }
                 let value = value - self.usual.loads.sum(usual) / self.scale - price * self.harms.sum(usual);
-                if value > score + 1e-6 && self.has_risen(now, usual) {
+                if value > score + 1e-6 && self.has_risen([now, usual], [whole.now, whole.usual], spent) {
                     (score, taken[turn], unchanged) = (value, option, 1);
                 }
             }
@@ -238,9 +280,22 @@ impl Search {
     }
 
     /// The more that dropping it would cost the service, the plainer its rise must be.
-    fn has_risen(&self, now: Bits, usual: Bits) -> bool {
-        let needed = (RISEN + 30.0 * self.harms.sum(usual)).min(PLAIN);
-        surprise(now.count() as f32, self.now.loads.sum(now), self.usual_at_most(usual)) >= needed
+    ///
+    /// While it is cheap together with the harm that has been `spent`, it must also stand out from the traffic that it is `among`.
+    /// If a flood lifts all of a service, thousands of small parts of that have risen, and luck makes some look like vectors.
+    fn has_risen(&self, [now, usual]: [Bits; 2], among: [Bits; 2], spent: f32) -> bool {
+        let harm = self.harms.sum(usual);
+        let beside = self.now.loads.sum(among[0].without(now)) / self.usual_at_most(among[1].without(usual));
+        let lift = if spent + harm <= CHEAP {
+            beside.min(self.usual.all.count() as f32 / PER_LIFT).max(1.0)
+        } else {
+            1.0
+        };
+        let doubt = (3.0 * (lift - 1.0)).min(1.0);
+        let error = 1.5 * doubt * self.means[1] * (usual.count() as f32).sqrt();
+        let needed = RISEN * (1.0 + doubt) + (30.0 * harm).min(PLAIN - RISEN) * (1.0 + 3.0 * doubt);
+        surprise(now.count() as f32, self.now.loads.sum(now), lift * (self.usual_at_most(usual) + error))
+            >= needed
     }
 
     fn usual_at_most(&self, usual: Bits) -> f32 {
