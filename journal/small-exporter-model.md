@@ -69,4 +69,4 @@ These are failures in 2,000 seeds from 400,000,000, with the same test of chance
 
 ## What remains
 
-A cache whose first six scans are as even as a timer's, by chance, can still hide its first floods (5 of 2,000). The third of those seeds, 19831, still has a wrong complete window: its agent's uptime has whole seconds, which hide its delay.
+The misses and wrong windows that were left have been [traced and ended](last-exporter-faults.md).

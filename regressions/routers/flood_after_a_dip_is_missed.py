@@ -16,7 +16,7 @@ from routers_rig import CONTROL, HOST
 with routers_rig.Cluster(customers="customer,prefix,host_pps\nacme,198.18.0.0/16,400k\n") as cluster:
     agent = rig.Sflow()
     routers_rig.next_second(0.3)
-    for turn, _ in rig.ticks(21, every=1):
+    for turn, _ in rig.ticks(21, every=1, within=0.09):
         hosts = [f"198.18.9.{n % 20}" for n in range(300 if CONTROL or turn <= 12 else 20)]
         hosts += [HOST] * {14: 400, 15: 800, 16: 400}.get(turn, 0)
         samples = [agent.sample([rig.ipv4_record(host, 100)]) for host in hosts]

@@ -175,10 +175,10 @@ impl Clock {
         let is_shown =
             !self.dial.whole_seconds || front.is_some_and(|front| has_room(front) && !is_luck(front));
         let has_stood = self.steps.is_sudden(late) && is_shown;
+        // Flows can show a step before whole seconds do, but not before a fine header.
+        let unseen = if self.dial.whole_seconds { 2 * SECOND } else { STEADY };
         let has_receded = |front: &Front| {
-            front.is_ordered()
-                && front.receded.at > since - 2 * SECOND
-                && late <= 2 * front.receded.by + STEADY
+            front.is_ordered() && front.receded.at > since - unseen && late <= 2 * front.receded.by + STEADY
         };
         (could_hide && has_stood) || front.is_some_and(has_receded)
     }
@@ -243,7 +243,10 @@ impl Clock {
             0 => steady,
             // A cache's front leaps whenever a flow leaves early.
             _ if 2 * lag < 3 * self.usual_pause
-                && self.front.as_ref().is_some_and(|front| front.has_leapt_whole(now)) =>
+                && self
+                    .front
+                    .as_ref()
+                    .is_some_and(|front| front.is_ordered() && front.has_leapt_whole(now)) =>
             {
                 STEADY + blur.min(SECOND / 2)
             }

@@ -268,7 +268,7 @@ impl Front {
     /// A path that is catching up brings a timer's bursts `sooner`, and can so hide the front's standing still. A flood
     /// brings full datagrams sooner too, so only bursts of several datagrams count.
     fn observe_deviation(&mut self, sooner: Ms, usual_pause: Ms) {
-        let is_timer = self.timer.is_shown && self.rate() * usual_pause > FULL_DATAGRAM * SECOND;
+        let is_timer = self.timer.is_shown() && self.rate() * usual_pause > FULL_DATAGRAM * SECOND;
         if is_timer && sooner > self.usual_sooner.get() + HARMLESS + self.leeway() {
             self.soon_at = self.arrived;
         }
@@ -398,7 +398,8 @@ impl Front {
 
     /// See [`Order`]. Slow bursts that keep no timer are a cache's scans, also while they hold only single packets.
     pub(super) fn is_ordered(&self) -> bool {
-        let is_scanned = self.usual_pause > SECOND / 2 && self.unevenness() > EXACT && !self.timer.is_shown;
+        let is_scanned = self.usual_pause > SECOND / 2
+            && (self.timer.is_absent() || (self.unevenness() > EXACT && !self.timer.is_shown()));
         !is_scanned && self.order.is_kept(self.arrived)
     }
 
@@ -412,7 +413,7 @@ impl Front {
     pub(super) fn leeway(&self) -> Ms {
         if self.lasting_disorder.get() > SECOND || !self.is_ordered() {
             SECOND + self.usual_pause
-        } else if !self.timer.is_shown {
+        } else if !self.timer.is_shown() {
             self.usual_pause
         } else {
             (8 * self.unevenness()).min(self.usual_pause)

@@ -82,7 +82,7 @@ impl Arrears {
         let debt = self.debt.as_ref().filter(|debt| debt.most > 0.0).map(|debt| debt.behind_for);
         let owed =
             self.crowds_lag().filter(|_| matches!(self.verdict, Verdict::Backlog { is_owed: true, .. }));
-        Some(Span { from: sent - debt.max(owed)?, to: sent })
+        Some(Span { from: sent - debt.max(owed).max(self.crowd.held_for())?, to: sent })
     }
 
     /// How old the last datagram's samples may be, if they are a [`Crowd`]'s backlog.

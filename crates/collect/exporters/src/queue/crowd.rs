@@ -12,7 +12,8 @@ use std::net::IpAddr;
 
 use floodwall_flow::Record;
 
-use super::{RECURRING, USUAL};
+use super::trickle::is_trickle;
+use super::{LULL, RECURRING, USUAL};
 use crate::clock::{EXACT, STEADY};
 use crate::span::{Ms, SECOND};
 
@@ -105,6 +106,7 @@ struct Pauses {
     /// The time for which it has run since the first pause.
     ran: Ms,
     has_fallen_behind: bool,
+    last_pause: Ms,
 }
 
 impl Crowd {
@@ -113,11 +115,30 @@ impl Crowd {
         Some((self.pauses.as_ref()?.usual_gap, self.usual.pace(None)))
     }
 
+    /// For how long its last samples may have waited, if it makes up for each long pause as it runs. Pulses seldom add up to
+    /// just the old pace, and an agent that nearly keeps up shows no debt.
+    pub(super) fn held_for(&self) -> Option<Ms> {
+        let it = self.pauses.as_ref().filter(|it| it.count > 1 && it.last_pause > it.usual_gap + LULL)?;
+        let part = it.all.pace(None) / self.usual.pace(None);
+        let is_brief = it.run.time * Ms::from(it.count - 1) <= 2 * (it.ran - it.run.time);
+        (is_brief && (1.0 / USUAL.1..USUAL.0).contains(&part)).then_some(it.last_pause + it.run.time)
+    }
+
     /// The agent has paused for the first time in a while.
     pub(super) fn begin(&mut self, usual_gap: Ms) {
         let (all, run, latest) = Default::default();
-        let pauses =
-            || Box::new(Pauses { usual_gap, count: 0, all, run, latest, ran: 0, has_fallen_behind: false });
+        let pauses = || {
+            Box::new(Pauses {
+                usual_gap,
+                count: 0,
+                all,
+                run,
+                latest,
+                ran: 0,
+                has_fallen_behind: false,
+                last_pause: 0,
+            })
+        };
         self.pauses.get_or_insert_with(pauses);
     }
 
@@ -143,10 +164,13 @@ impl Pauses {
     /// Returns `None` once they are over.
     fn observe(&mut self, records: &[Record], gap: Ms, is_pause: bool, usual: &Shares) -> Option<Verdict> {
         if is_pause {
-            if self.all.time > LONGEST || (self.count > 0 && self.run.without(None) == 0.0) {
+            let due = usual.pace(None) * self.all.time as f32;
+            let is_idle = is_trickle(self.all.without(None), self.count, due);
+            if is_idle || self.all.time > LONGEST || (self.count > 0 && self.run.without(None) == 0.0) {
                 return None;
             }
             (self.count, self.run, self.latest) = (self.count + 1, Shares::default(), Shares::default());
+            self.last_pause = gap;
         }
         let ran = if is_pause { self.usual_gap } else { gap };
         self.ran += ran;

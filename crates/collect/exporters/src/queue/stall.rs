@@ -281,6 +281,13 @@ impl Stall {
 
     /// Whether it has sent so seldom for a second that it cannot have had more to send, and no more than usual.
     fn is_idle(&mut self, turn: &Turn) -> bool {
+        // Small turns at its usual pace are no idle time, so a silence after them may be another stall.
+        let was_busy = self.idle.turns > RECURRING
+            && self.idle.is_prompt()
+            && self.idle.samples >= THIN * self.idle.at(self.pace);
+        if was_busy && turn.gap > QUICK {
+            self.idle = Tally::default();
+        }
         let is_first = self.idle.turns == 0;
         self.idle.add(turn.samples, if is_first { 0 } else { turn.gap });
         self.idle.turns -= u32::from(turn.samples == 0.0 && !is_first);

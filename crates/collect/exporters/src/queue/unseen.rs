@@ -33,7 +33,7 @@ pub(super) struct Unseen {
     has_stalled: bool,
     /// It has sent far more than usual.
     has_hurried: bool,
-    /// A second has passed with no backlog showing, so the other reading is only caution.
+    /// A second has passed with no backlog showing, so the other reading is only caution. Other traffic can hide a slow drain.
     is_calm: bool,
 }
 
@@ -84,7 +84,7 @@ impl Unseen {
         } else if gain < -LULL {
             self.distance -= gain;
         }
-        self.length <= LULL || self.passed > if self.is_calm { SHORTEST } else { self.lasts }
+        self.length <= LULL || self.passed > self.lasts
     }
 
     /// What a correction of the agent's clock has taken off a datagram's lateness lies before its samples instead.

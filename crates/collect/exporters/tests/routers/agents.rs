@@ -41,8 +41,7 @@ fn the_end_of_one_flood_is_no_stall_and_does_not_hide_the_next() {
 }
 
 #[test]
-#[should_panic(expected = "4 failed")]
-fn known_issue_an_agents_next_flood_is_blocked_though_it_holds_thin_traffic_back() {
+fn an_agents_next_flood_is_blocked_though_it_holds_thin_traffic_back() {
     for_each_seed([1_541, 1_697, 1_724, 1_849].into_iter(), check_flood_after_flood);
 }
 

@@ -4,7 +4,7 @@
 use crate::caches::{check_cache_that_steps, check_uneven_step_with_no_twin};
 use crate::mix::{Dice, Mix};
 use crate::mixes::{check_disturbed_windows, check_lasting, check_three_quarters, for_each_seed};
-use crate::worlds::check_in_any_trouble;
+use crate::worlds::{check_in_any_trouble, check_quiet_agents_delay};
 
 type Check = fn(&mut Dice) -> Result<(), String>;
 
@@ -25,7 +25,7 @@ fn one_fault_at_a_time_blocks_nobody_and_leaves_complete_windows_right() {
 #[test]
 fn a_step_back_of_up_to_six_tenths_of_a_second_blocks_nobody_behind_any_cache() {
     let longer = [130_000_046, 140_001_246, 140_003_397, 140_005_932];
-    assert_alone(check_uneven_step_with_no_twin, 1, (1_000..1_100).chain(longer));
+    assert_alone(check_uneven_step_with_no_twin, 1, (1_000..1_100).chain(longer).chain([830_001_621]));
     assert_alone(check_cache_that_steps, 1, (1_000..1_050).chain(longer).chain([330_001_378]));
 }
 
@@ -69,7 +69,7 @@ fn a_flood_that_caution_would_hide_is_blocked_in_time_if_it_lasts() {
 
 /// The agent has 20 samples a second and an uptime in whole seconds, and its path is half a second slower for a while.
 #[test]
-#[should_panic(expected = "(Window,")]
-fn known_issue_a_quiet_agents_hidden_delay_leaves_complete_windows_right() {
+fn a_quiet_agents_hidden_delay_leaves_complete_windows_right() {
     assert_alone(check_in_any_trouble, 2, [19_831]);
+    for_each_seed((0..50).chain([600_000_584, 600_000_838]), check_quiet_agents_delay);
 }

@@ -5,6 +5,8 @@
 use floodwall_flow::Format;
 
 use crate::detector::{blocked_at, evidence};
+use crate::mix::Dice;
+use crate::mixes::{check_three_quarters, play_all};
 use crate::rig::{Rig, Router};
 use crate::wire::{Head, Item, encode};
 
@@ -71,7 +73,7 @@ fn a_long_stall_whose_uptime_stands_still_as_a_path_drains_equals_a_delayed_floo
 
 #[test]
 fn an_uptime_that_stands_still_as_a_path_drains_blocks_nobody() {
-    let stalls = [300, 500, 700, 1_000, 1_500, 2_000]
+    let stalls = [300, 500, 700, 1_000, 1_500, 2_000, 2_400]
         .iter()
         .flat_map(|length| [2, 3, 4].map(|speed| (*length, speed)));
     let blocked =
@@ -85,4 +87,16 @@ fn a_stall_of_three_seconds_whose_uptime_stands_still_equals_a_delayed_burst_whi
     let burst = flooded(4, 1_000, 3_000);
     assert!(stalled(3_000, 4) == burst);
     assert!(block_of(burst).is_some());
+}
+
+/// Each of these agents has one to four faults. No release may raise this rate, and `survey.rs` holds more seeds to it.
+#[test]
+fn an_uptime_that_stands_still_in_every_stall_blocks_in_at_most_one_mix_of_a_hundred() {
+    let blocks = play_all(&Vec::from_iter(0..400), |seed| {
+        let dice = &mut Dice::new(seed);
+        (dice.format, dice.is_frozen) = (Some(Format::Sflow), true);
+        check_three_quarters(dice).err()
+    });
+    let blocks = Vec::from_iter(blocks.into_iter().flatten());
+    assert!(blocks.len() <= 4, "{blocks:?}");
 }

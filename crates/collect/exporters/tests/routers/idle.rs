@@ -49,5 +49,5 @@ pub(crate) fn check_floods_in_turn(dice: &mut Dice) -> Result<(), String> {
 
 #[test]
 fn the_end_of_one_flood_is_no_stall_and_hides_no_other() {
-    for_each_seed(0..200, check_floods_in_turn);
+    for_each_seed((0..200).chain([771_000_175]), check_floods_in_turn);
 }

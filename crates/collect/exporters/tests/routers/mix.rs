@@ -30,13 +30,15 @@ pub(crate) struct Dice {
     pub(crate) format: Option<Format>,
     /// Every disturbed mix has one fault more, and each begins soon after the one before, or after its slower path ends.
     pub(crate) is_close: bool,
+    /// An sFlow agent's uptime stands still in each of its stalls.
+    pub(crate) is_frozen: bool,
     /// Only the fault in this place is kept, and it is one in which nothing may ever be blocked falsely.
     pub(crate) single: Option<usize>,
 }
 
 impl Dice {
     pub(crate) fn new(seed: i64) -> Self {
-        Self { rolls: seed << 32, format: None, is_close: false, single: None }
+        Self { rolls: seed << 32, format: None, is_close: false, is_frozen: false, single: None }
     }
 
     /// See [`Self::single`].
@@ -159,6 +161,13 @@ impl Mix {
         }
         if dice.is_close {
             mix.bring_faults_together(dice);
+        }
+        if dice.is_frozen && mix.format == Format::Sflow {
+            let step = |&(at, fault): &(i64, Fault)| match fault {
+                Fault::Stall { length, .. } => Some((at, Fault::Step { by: -length })),
+                _ => None,
+            };
+            mix.faults.extend(Vec::from_iter(mix.faults.iter().filter_map(step)));
         }
         // Dice of its own leave the rest of each seed as the journal knows it.
         let mut dice = Dice { rolls: !dice.rolls, ..*dice };

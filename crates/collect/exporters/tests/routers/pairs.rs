@@ -169,6 +169,41 @@ fn a_quiet_agents_stall_equals_an_idle_time_and_a_flood_which_is_blocked() {
     assert!(block_of(flood).is_some());
 }
 
+/// The agent runs one turn in every thirty, and sends a thirtieth less than it takes. Its twin has that much less traffic, and
+/// saves it up.
+#[test]
+fn an_agent_that_nearly_keeps_up_equals_one_with_slow_turns_whose_windows_are_partial_for_a_minute() {
+    let in_turns = |most: i64| move |now: i64| if now < FROM || now / TURN % 30 == 19 { most } else { 0 };
+    let thinner = |now: i64| if now >= FROM && now / TURN % 30 == 0 { 0 } else { USUAL };
+    let saving = agent(1, 80_000, thinner, in_turns(1_000));
+    assert!(agent(1, 80_000, |_| USUAL, in_turns(29 * USUAL)) == saving);
+    let rig = play(saving);
+    rig.assert_partial(10..70, "stalled");
+    rig.assert_complete(73..77);
+}
+
+/// The traffic all but ceases for six seconds, or the agent is stopped and gets a few samples out. Then each sends much.
+#[test]
+fn a_stalled_agents_few_samples_equal_a_trickle_whose_flood_waits_unless_they_came_three_times() {
+    let block_after = |drops: i64| {
+        let speed = move |now: i64| match now {
+            FROM..16_000 => i64::from(now % 700 == 0 && now > 15_400 - 700 * drops),
+            _ => 12,
+        };
+        let backlog = 300 * USUAL - drops;
+        let traffic = move |now: i64| match now {
+            FROM..16_000 => speed(now),
+            16_000.. => USUAL + (backlog - (now - 16_000) / TURN * 9).clamp(0, 9),
+            _ => USUAL,
+        };
+        let flood = agent(1, 30_000, traffic, |_| 1_000);
+        assert!(agent(1, 30_000, |_| USUAL, speed) == flood);
+        block_of(flood)
+    };
+    assert_eq!(block_after(1), None);
+    assert!(block_after(3).is_some_and(|at| at <= 19_000));
+}
+
 /// A router's packets pass at these `times` of its clock. From a moment on, that is `ahead` or its path is quicker.
 fn router(times: &[i64], ahead: i64, quicker: i64) -> Export {
     let (mut router, mut waiting) = (Router::new(Format::Ipfix), times);

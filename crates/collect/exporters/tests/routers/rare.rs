@@ -4,6 +4,7 @@ use floodwall_flow::Format;
 
 use crate::agents::check_flood_after_flood;
 use crate::caches::{check_burst, check_cache_that_steps, check_steady_cache, check_steady_records};
+use crate::cancels::play_agent;
 use crate::mix::Dice;
 use crate::mixes::{
     check_disturbed_windows, check_lasting_when_disturbed, check_nine_tenths, check_one_second,
@@ -138,10 +139,14 @@ replay! {
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);
     nine_tenths_is_not_blocked_after_an_agents_steady_step: check_nine_tenths(90_015_718);
-    known_issue_an_agents_burst_is_blocked_while_other_traffic_pulses: check_one_second(130_005_393) => "blocked at None";
-    known_issue_two_seconds_are_blocked_in_a_delay_after_a_stall: check_two_seconds(17_212) => "blocked at None";
-    known_issue_two_seconds_are_blocked_behind_a_starved_router: check_in_any_trouble(90_010_860) => "MissedFrom100";
-    known_issue_an_agents_burst_is_blocked_in_its_first_second: check_one_second(90_015_346) => "blocked at None";
+    an_agents_burst_is_blocked_while_other_traffic_pulses: check_one_second(130_005_393);
+    two_seconds_are_blocked_in_a_delay_after_a_stall: check_two_seconds(17_212);
+    two_seconds_are_blocked_behind_a_starved_router: check_in_any_trouble(90_010_860);
+    an_agents_burst_is_blocked_in_its_first_second: check_one_second(90_015_346);
+    an_agents_first_samples_are_blocked_as_a_burst: check_one_second(771_000_570);
+    a_thin_turn_between_two_stalls_is_no_trickle: check_three_quarters(600_000_812);
+    small_turns_between_two_stalls_are_no_idle_time: play_agent(820_001_596);
+    thin_turns_before_a_stall_are_no_trickle: check_disturbed_windows(600_001_056);
     a_lasting_flood_is_blocked_in_time_in_a_drain: check_lasting_when_disturbed(130_000_268, Sflow);
     a_lasting_flood_is_blocked_in_time_after_a_drain: check_lasting_when_disturbed(130_000_191, Sflow);
 }

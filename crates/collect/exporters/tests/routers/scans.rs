@@ -109,9 +109,8 @@ fn floods_that_first_put_a_cache_out_of_order_are_blocked() {
 
 /// Their first six scans were as even as a timer's, by chance.
 #[test]
-#[should_panic(expected = "3 failed")]
-fn known_issue_floods_are_blocked_behind_a_cache_that_began_like_a_timer() {
-    for_each_seed([408, 595, 1_349].into_iter(), check_first_disorder);
+fn floods_are_blocked_behind_a_cache_that_began_like_a_timer() {
+    for_each_seed([408, 595, 1_349, 600_003_674, 600_007_315].into_iter(), check_first_disorder);
 }
 
 #[test]

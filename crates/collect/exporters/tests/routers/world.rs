@@ -75,6 +75,8 @@ pub(crate) struct World {
     /// Other hosts' samples a second are drawn from here anew every few seconds.
     others: Range<i64>,
     pub(crate) faults: Vec<Fault>,
+    /// It sends until then. Its traffic ceases at [`END`], so beyond that it sends only what has waited.
+    pub(crate) until: i64,
 }
 
 /// A record, by its number.
@@ -118,6 +120,7 @@ impl World {
             polls: is_sflow && dice.pick(&[false, true]),
             others: fewest..most,
             faults: (0..count).map(|_| Fault::draw(dice, trouble)).collect(),
+            until: END,
         };
         if let Some(place) = dice.single {
             world.faults = vec![world.faults[place % world.faults.len()]];
@@ -125,6 +128,12 @@ impl World {
             steps.filter(|_| kind.format() == Format::Ipfix).for_each(|it| it.size = shown_or_short(it.size));
         }
         world
+    }
+
+    /// An agent with 20 samples a second and an uptime in whole seconds, whose path is slower once.
+    pub(crate) fn draw_quiet(dice: &mut Dice) -> Self {
+        let world = Self::draw(dice, Kind::Sflow, Trouble::Delay);
+        Self { grain: 1_000, others: 20..21, faults: vec![world.faults[0]], ..world }
     }
 
     pub(crate) fn format(&self) -> Format {
@@ -174,7 +183,7 @@ impl World {
         is_random: bool,
         victim: &impl Fn(i64) -> i64,
     ) -> (Vec<Truth>, Vec<Moment>) {
-        let (mut truth, mut moments) = (Vec::new(), vec![Moment::default(); END as usize + 3_000]);
+        let (mut truth, mut moments) = (Vec::new(), vec![Moment::default(); self.until as usize + 3_000]);
         let (mut due, mut others, mut redrawn_at) = (0, 0, 0);
         for now in FIRST..END {
             if now >= redrawn_at {
@@ -186,14 +195,15 @@ impl World {
                 moments[(now + self.lag + dice.roll(0..self.disorder + 1)) as usize].ready.push(truth.len());
                 truth.push(Truth {
                     end: now,
-                    sent: END,
-                    arrived: END,
+                    sent: self.until,
+                    arrived: self.until,
                     is_victims: nth < due / 1_000,
                     unshown: 0,
                 });
             }
             due %= 1_000;
         }
+        moments[END as usize..].iter_mut().for_each(|moment| moment.others = others);
         (truth, moments)
     }
 
@@ -209,7 +219,7 @@ impl World {
             (FIRST + dice.roll(0..self.timer), self.of(&[Trouble::Starve]).count() > 0);
         // While it catches up: its speed, and the hundred thousandths of a record that it may send.
         let (mut throttle, mut top) = (None, 0);
-        for now in FIRST..END {
+        for now in FIRST..self.until {
             queue.extend(&moments[now as usize].ready);
             let is_due = now >= timer;
             timer += if is_due { self.timer } else { 0 };
@@ -327,7 +337,7 @@ impl World {
                 router.count_sent(batch.len() as u32);
             }
         }
-        rig.run_to(END).routers.push(router);
+        rig.run_to(self.until).routers.push(router);
         let steps = Vec::from_iter(self.of(&[Trouble::Step]).map(|step| (step.at, step.size)));
         for (time, size) in
             unshown_steps(&sends, &steps, STEADY + self.jitter + if is_ipfix { 2 * self.timer } else { 0 })

@@ -8,7 +8,7 @@ use floodwall_flow::Format;
 
 use crate::detector::{Evidence, blocked_at, crossed_at, evidence};
 use crate::hidden::Twin;
-use crate::mix::{Dice, STEADY};
+use crate::mix::{Dice, END, STEADY};
 use crate::mixes::{for_each_seed, play_all, seeds};
 use crate::rig::Rig;
 use crate::twin::is_owed;
@@ -62,9 +62,12 @@ struct Trial {
 }
 
 impl Trial {
+    fn new(world: World, trouble: Trouble) -> Self {
+        Self { world, trouble, wrongs: Vec::new(), complete_windows: 0, blocked_in: None }
+    }
+
     fn run(dice: &mut Dice, kind: Kind, trouble: Trouble) -> Self {
-        let world = World::draw(dice, kind, trouble);
-        let mut trial = Self { world, trouble, wrongs: Vec::new(), complete_windows: 0, blocked_in: None };
+        let mut trial = Self::new(World::draw(dice, kind, trouble), trouble);
         trial.play_innocents(dice);
         trial.play_flood(dice, Wrong::MissedAt20, 20, 4, 2_000);
         let worth = dice.pick(&[100, 100, 150, 250]);
@@ -163,9 +166,17 @@ impl Trial {
     ) -> Option<i64> {
         let (from, usual) = (self.near_a_fault(dice), dice.pick(&[0, 0, 3]) * worth / 4);
         let flood = from..from + length + self.world.flow_ms;
-        let (rig, truth) =
-            self.world.run(dice, false, |now| if flood.contains(&now) { worth * halves / 2 } else { usual });
-        let records = || truth.iter().filter(|record| record.is_victims && flood.contains(&record.end));
+        let victim = |now| if flood.contains(&now) { worth * halves / 2 } else { usual };
+        let is_floods = |record: &&Truth| record.is_victims && flood.contains(&record.end);
+        let again = &mut dice.clone();
+        let (mut rig, mut truth) = self.world.run(dice, false, victim);
+        // A starved router may need minutes to send them.
+        if truth.iter().filter(is_floods).any(|record| record.sent == END) {
+            let mut world = self.world.clone();
+            world.until = 4 * END;
+            (rig, truth) = world.run(again, false, victim);
+        }
+        let records = || truth.iter().filter(is_floods);
         let due = records().map(|record| record.arrived).max()? + 3_000;
         let at = blocked_at(evidence(&rig), worth as f64).filter(|at| *at <= due);
         self.wrongs.extend(at.is_none().then_some((wrong, from)));
@@ -224,6 +235,12 @@ fn every_kind_of_exporter_keeps_the_promises_in_any_trouble() {
 pub(crate) fn check_agent(dice: &mut Dice) -> Result<(), String> {
     let (kind, trouble) = (dice.pick(&[Kind::Sflow, Kind::Turns]), dice.pick(&TROUBLES));
     Trial::run(dice, kind, trouble).verdict()
+}
+
+pub(crate) fn check_quiet_agents_delay(dice: &mut Dice) -> Result<(), String> {
+    let mut trial = Trial::new(World::draw_quiet(dice), Trouble::Delay);
+    trial.play_innocents(dice);
+    trial.verdict()
 }
 
 pub(crate) fn check_starved(dice: &mut Dice) -> Result<(), String> {
