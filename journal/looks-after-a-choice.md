@@ -8,6 +8,8 @@ For ten seconds after a choice, any rise in what passed was a leak, however far 
 
 The matches are looked at seven times in 2.4 s, by one function of the usual traffic, the specimens and the matches in force. From 3 s on, what passes must pass a target's own test of chance. Both cases above now cost the service in none of 20 runs. On 960 drawn pairs of services and floods, the first form had 5 late floods against 3, all at a worth of 20, and the same collateral.
 
+Those looks drop much of a service [only on proof](mimics-and-first-filters.md).
+
 The first form kept a weaker test, against 0.55 times the limit, for ten seconds. By calculation that takes a new service at 0.85, so it now lasts 3 s. The price is that a second vector at 1.3 times the limit takes as long as a first one would.
 
 ## Looking again at what a rule hits

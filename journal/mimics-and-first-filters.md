@@ -2,32 +2,55 @@
 
 ## A mimic that stays under the limit
 
-A rule must spare the service if matches that do so leave no more than the protected load. `bounds::table` lifts a service to some load by a flood that imitates it, beside a vector at twice the limit. These are the runs, of 40, in which the service was being dropped six seconds later.
+A rule must spare the service if matches that do so leave no more than the protected load. `bounds::table_of_mimics` lifts a service from 0.4 or 0.7 times its limit to that load by a flood that imitates it, beside a vector at twice the limit. At worths of 100, 150 and 400, 97 of 120 runs dropped over a twentieth of the service. Now 1 of 3,000 do. On other seeds it was 4 of 3,000, which lost 7 to 22% of the service.
 
-| worth | service | lifted to | today | if costly matches need proof |
+Every choice took its samples at their word. A first filter has about 22 samples of what it leaves, so 0.85 times the limit often looks like 1.
+
+`experiments/costly-matches-need-proof.patch` was the first attempt, and left up to 17 of 40. It guarded only the looks after a choice, and not the first filter or the cheap additions. It took the last two looks at their word, and tested against 0.9 times the limit at every worth. It also skipped a look whose answer was dear, and so lost the free matches in that answer.
+
+The guard is now in the search, through which every answer goes (`fingerprint/src/burden.rs`). Matches that hit over 15% of the usual traffic count only if what the cheaper ones leave is plainly over the protected load. That takes a log-likelihood ratio of 6 for a first filter and at the deadline, and 11 for the many spans between. The worth comes from the exact sums, since specimens stop at 128 a second.
+
+| step | what it did |
+| --- | --- |
+| The burden, on each addition of 15% | It left 6 of 600 runs. But the search nibbled at a true mimic in small pieces, and at twice the limit 4 of 40 were late. |
+| The 15% counts for the whole rule, and a rule that is past it has no burden | None of 60 at twice the limit was late. |
+| A cheap match must stand out from the traffic beside it | Without its higher ratio 5 of 900 runs were hit, without its wider error 3, and with both 1. |
+| An answer that takes more of the service than another must show a rise there | With a steeper ratio for harm, 21 of 4,800 became 4 of 3,000. A range such as 192 to 1279 had stood in for the length 1200. |
+| A higher ratio for each further range in a match, and raw counts in the risk of a leak | Neither gained anything by itself, and both were dropped. |
+
+**The price is time for a mimic that is barely over the limit.** Its first second can equal that of a protected one, as `a_mimic_that_is_barely_over_the_limit_is_spared_until_it_differs_from_a_protected_one` shows. These are the runs of 200 that were over the limit after 3 s, before the fourth step above.
+
+| worth | at 1.2 times | at 1.5 | at 2 | median at 1.2 and 1.5 (s) |
 | --- | --- | --- | --- | --- |
-| 100 | 0.4 | 0.75 | 13 | 6 |
-| 100 | 0.4 | 0.85 | 28 | 8 |
-| 100 | 0.7 | 0.75 | 1 | 0 |
-| 100 | 0.7 | 0.85 | 21 | 1 |
-| 150 | 0.4 | 0.9 | 38 | 17 |
-| 150 | 0.7 | 0.9 | 31 | 7 |
-| 400 | 0.7 | 0.95 | 38 | not run |
+| 20 | 38 | 2 | 1 | 1.6, 0.9 |
+| 100 | 8 | 0 | 1, at 3.14 s | 2.0, 0.8 |
+| 150 | 20 | 0 | 0 | 2.2, 0.7 |
+| 400 | 11 | 0 | 0 | 1.9, 0.8 |
 
-Most of those matches come at the looks after a choice, which widen a rule if what passes has risen and may be over the limit. The rest come with the first filter, whose quarter of a second cannot tell 0.85 from 1.
+From a worth of 100 the medians were about 0.22 s before, and none of 20 runs was late. At a worth of 20, 5 of 20 were late at 1.2 times. Of 240 drawn pairs at a worth of 100, 4 now leak for a second after their first filter, where none did, and their collateral fell from 19.4% to 16.0%.
 
-`experiments/costly-matches-need-proof.patch` lets such a look take the service's packets only on a plainer proof, or at its last chance. It lost because real leaks lasted longer. A mimic at 1.2 times a limit worth 400 passed for 5.5 s in one of the first 33 runs, and `a_flood_with_more_shapes_than_a_rule_has_matches_never_gets_through_for_a_second` failed. Valuing a leak at a fifth as much gained little more, and was not kept either.
+The burden does not apply while a collector is away. With it, a flood in the simulator leaked for all of its five seconds, since two thirds of the samples could never meet it.
 
-So stopping the flood still comes first, and the bound is not met. By calculation, three seconds of exact sums part the protected load from 1.05 times the limit by only about 3.5 standard deviations, so no design can meet both promises every time.
+Under 15%, a service's packets are still traded for a part of the flood that has plainly risen, since the goals ask for 97% of floods to be dropped. A QUIC server beside random lengths at twice its limit lost 8% in 88 of 100 runs. It now does in 27 of 200.
 
 ## First filters that leave the limit
 
-`bounds::rate_of_first_filters` plays five floods in their services' own classes, at 2 and 6 times a limit worth 100.
+`bounds::table_of_first_filters` plays five floods in their services' own classes, at 2 and 6 times a limit worth 100. Beside a service at 0.4 times the limit, 10 of 2,000 first filters left the limit, and at 0.7 times 236 did.
 
-In the first 900 runs, 82 first filters left the limit, and 75 of those were of one pair. Its SYNs had 40 to 56 bytes, beside a service's of 60. A range could end only at 47 or 63, so the search took single lengths, which fitted its samples and little else. A range may now also end next to the lengths of the service's SYNs, if the flood's SYNs have many. That left 11 of the same 900.
+An earlier step had let a range end next to the lengths of the service's SYNs, which took 82 of 900 to 11. The rest had four causes.
 
-On new seeds it is 10 of 2,000 beside a service at 0.4 times the limit, each widened within 0.5 s. Beside one at 0.7 times it is 236 of 2,000, far over the promised one in a hundred. Those runs also have floods at six times the limit, of which a leak of a twentieth is enough.
-All but three were widened within 1.5 s. Those three had not been three seconds after their onset, and were not traced.
+| cause | change | runs that leak without it and with it |
+| --- | --- | --- |
+| A range ends where its few samples do, or a small vector has under four. | Where room is short, a match takes the whole gap in the usual traffic that it lies in, and a stray sample gets its gap (`search/margin.rs`). | 53 and 8 of 1,350, with the next |
+| A flood's lengths run on into the service's. | A range goes on to the next round number if the samples there fit the flood's density better than the service alone. | 30 and 8 of 1,350 |
+| Twenty samples of a vector look like a pulse by chance. | They count for 0.6 as evidence of one. Starting their span at the flood's own onset left 9, and took real pulses unless it was kept to 200 ms. | 15 and 4 of 400, measured at 0.7 |
+| A vector in another protocol has under six samples. | None can help. | 112 of 2,000 |
+
+Three packets of a new kind are a client as often as a vector, and a rule may match only the protocols that carry its flood. `a_few_new_packets_in_another_protocol_are_a_client_until_they_go_on` holds that pair. Those 112 leave their target at the limit itself, and were widened within 0.66 s.
+
+Apart from them, 1 of 2,000 first filters now leaves the limit at 0.4 times, and 16 at 0.7. All but one were widened within 1.2 s. In that one the service's own TCP had seemed pulsed, so the vector in it was not taken. Its target stayed at the limit itself, which no samples prove.
+
+Margins cost a little: a name server under a flood at 100 times its limit loses 1.4% of its packets, where it lost none.
 
 ## A subnet blocked beside its flooded hosts
 

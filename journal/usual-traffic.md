@@ -49,11 +49,13 @@ The cost was taken from one collector at its share of half the carrier, with `fl
 
 Thirty collectors then take 220 to 245 MiB more, or about 4% of the cluster's 5,600. The database's cache could have added 4 MiB to each, so the file is closed between writes. By `perf`, the profile's functions took 0.3% of a collector's time, before that change.
 
+## Ramps that a lucky span proves
+
+In 13 of 300 ramps the rule still hit the service or let the flood pass. The short past and the wide ranges were the wrong suspects. In each run that was traced, the profile had not been used at all. A ramp is proved by its luckiest span, which showed up to 1.7 times the limit at a true load of about 1.1. That passed for a sudden flood, so the last ten seconds became usual, with the flood in them.
+
+A flood is now sudden only if it is so after three standard deviations are taken off. A floor under the search's scale changed nothing. Two of the 13 were right at first, and were then narrowed by a range of source ports that spared nothing but chance. Such a range is now left out of a match. None of 600 ramps fails, with 8 s or 120 s of past.
+
 ## What remains
-
-In one of those 60 runs, a first match with a wide range of lengths hit 18% of the service, and hidden drops kept it so. `known_issue_a_very_slow_flood_never_costs_a_heavier_service_anything` shows it.
-
-With only 8 s of past, the profile has one or two periods from before a ramp. The table has what that costs, and `known_issue_a_slow_flood_is_parted_from_its_service_though_the_collectors_have_just_started` shows it.
 
 A ramp that is slower than the profile, or than chance lets a plateau show, sends what a growing service does. A flood that stays under the limit for over half of the known time sends what a service does.
 
