@@ -58,4 +58,6 @@ These are failures on seeds from 820,000,000, with the same tests on both sides.
 
 With `:single`, `three_quarters`, `windows` and `worlds` have no failure in 2,000 seeds from 830,000,000. From 840,000,000, `cache_steps` has none in 2,000, and `uneven_steps_with_no_twin` none in 6,000.
 
+`worlds::table` on seeds 5,000,000 to 5,000,149 has no more false blocks or wrong windows than before these rules, in any of its 35 rows. Longer caution has a price in an sFlow agent's delays, where these floods are not owed. Of 150 runs, bursts are missed in 68 and not 59, and two seconds at a worth of 20 in 44 and not 41.
+
 The few floods that are still missed follow a silence that a stall would have made too, before a trickle has shown. `pairs.rs` holds both sides.
