@@ -59,8 +59,18 @@ export function withBrowser(cluster, start, viewport = { width: 1280, height: 80
   return { open, signedIn };
 }
 
+/** Waits for some text, and says what the page showed instead. @param {import("playwright-core").Locator} within @param {string | RegExp} text */
+async function appears(within, text) {
+  try {
+    await within.getByText(text).first().waitFor();
+  } catch (cause) {
+    const shown = (await within.allInnerTexts()).join(" | ").replace(/\s+/g, " ");
+    throw new Error(`${text} did not appear in: ${shown.slice(0, 2000)}`, { cause });
+  }
+}
+
 /** @param {Page} page @param {string | RegExp} text */
-export const see = (page, text, where = "body") => page.locator(where).getByText(text).first().waitFor();
+export const see = (page, text, where = "body") => appears(page.locator(where), text);
 /** @param {Page} page @param {string} name */
 export const follow = (page, name) =>
   page.locator("td").getByRole("link", { name, exact: true }).first().click();
@@ -73,8 +83,4 @@ export const agree = (page, name) =>
 export const isLive = (page) => see(page, /^Live · /, "#freshness");
 /** One of the figures at the top of a view. @param {Page} page @param {string} label @param {string | RegExp} value */
 export const seeFigure = (page, label, value) =>
-  page
-    .locator(".figure", { has: page.getByText(label, { exact: true }) })
-    .getByText(value)
-    .first()
-    .waitFor();
+  appears(page.locator(".figure", { has: page.getByText(label, { exact: true }) }), value);

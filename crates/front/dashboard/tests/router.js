@@ -5,6 +5,7 @@ import { createSocket } from "node:dgram";
 
 const SAMPLING = 100;
 const DATAGRAM_MS = 10;
+const STALL_MS = 300;
 const [TCP, UDP, SYN] = [6, 17, 2];
 
 export class Router {
@@ -25,6 +26,8 @@ export class Router {
   announcesRate = true;
   /** Adds 12,000 records a second, scattered over the even addresses of 198.18.128.0/17. */
   isScattering = false;
+  /** A busy machine has held it up for so long that the cluster rightly takes it for a late router. */
+  hasStalled = false;
 
   /** @param {string} address its own, on loopback */
   constructor(address) {
@@ -37,6 +40,7 @@ export class Router {
     this.collectors = [collector];
     let sentAt = Date.now();
     this.#exporting = setInterval(() => {
+      this.hasStalled ||= Date.now() - sentAt > STALL_MS;
       for (; sentAt + DATAGRAM_MS <= Date.now(); sentAt += DATAGRAM_MS)
         for (const traffic of this.isSilent ? [] : [this.traffic, ...(this.isScattering ? scatter() : [])])
           this.#send(this.#datagram(traffic, sentAt + DATAGRAM_MS - this.lagMs));

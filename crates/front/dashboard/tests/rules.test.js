@@ -95,11 +95,17 @@ test("an alert whose flood has ended shows the present rate", async (t) => {
   });
   flood(t, "198.19.0.5", 96);
   const page = await signedIn(`attack?id=${(await listed("alerts", "198.19.0.5")).id}`);
-  await seeFigure(page, "Against the limit", /^4\.8×/);
+  // A late router's present second is not whole yet.
+  const seeExact = (/** @type {string} */ label, /** @type {RegExp} */ value) =>
+    eventually(`${label} shows ${value}`, async () => {
+      const figure = page.locator(".figure", { has: page.getByText(label, { exact: true }) });
+      return figure.getByText(new RegExp(`^${router.hasStalled ? "(≥ )?" : ""}${value.source}`)).count();
+    });
+  await seeExact("Against the limit", /4\.8×/);
   router.traffic.set("198.19.0.5", 2);
-  await seeFigure(page, "Against the limit", /^0\.1×/);
-  await seeFigure(page, "Traffic now", /^(19|20)\.\d kpps/);
-  await seeFigure(page, "Peak", /^9\d\d kpps/);
+  await seeExact("Against the limit", /0\.1×/);
+  await seeExact("Traffic now", /(19|20)\.\d kpps/);
+  await seeExact("Peak", /9\d\d kpps/);
   assert.match(await cluster.output("rules", "alerts"), /0\.1× host/);
 });
 
