@@ -4,7 +4,7 @@ type Volume = { packets: number; bytes: number };
 type Count = Volume & { records: number };
 type Share = Volume & { key: string; label?: string; share?: number };
 /** `epoch` is set on one that is from a later second than the rest of its table. */
-type Row = Count & { key: string; exact?: boolean; epoch?: number };
+type Row = Count & { key: string; exact?: boolean; epoch?: number; label?: string; load?: number };
 type Rate = { pps: number | null; bps: number | null };
 type Status = "open" | "complete" | "partial";
 type Missing = { kind: string; name: string; reason: string };
@@ -78,6 +78,17 @@ type Review = {
 };
 type Explanation = { blocked: boolean; verdict: string; notes: string[] };
 
+type Link = { key: string; label: string; speed_bps: number };
+type Relief = {
+  link: Link;
+  load: number;
+  load_after: number;
+  rows: { target: string; customer: string; traffic: Volume; error: string | null }[];
+};
+type WarningAlert = Rule & {
+  kind: string;
+  warning: { link: string | null; name: string; unit: string; measured: number; reference: number };
+};
 type Rule = {
   id: string;
   target: string;
@@ -156,6 +167,7 @@ type Edge = {
   peak: Volume | null;
 };
 type Facet =
+  | "customers"
   | "kinds"
   | "destinations"
   | "exporters"

@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use floodwall_model::{Limit, List, Policy, routers};
+use floodwall_model::{Limit, List, Percent, Policy, routers};
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, de};
 use toml::Spanned;
@@ -56,9 +56,11 @@ struct PolicyTable {
     widest_v6: u8,
     #[serde(deserialize_with = "above_zero")]
     retention_days: u32,
-    /// It is among the limits.
+    /// These two are among the limits.
     #[serde(skip)]
     unlisted: Option<Limit>,
+    #[serde(skip)]
+    link_alert: Option<Percent>,
     /// It has a table of its own.
     #[serde(skip)]
     exporters: routers::Settings,

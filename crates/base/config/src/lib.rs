@@ -26,7 +26,6 @@ mod network;
 mod node;
 mod pull;
 mod pulled;
-pub mod rate;
 mod replace;
 mod secrets;
 mod site;
@@ -49,6 +48,7 @@ pub use customers::{
 pub use download::{keeps_changes, split_download};
 pub use error::Error;
 pub use file::File;
+pub use floodwall_model::rate;
 pub use hook::{Hook, HookFormat, HookKind, HookUrl, Script, Webhook};
 pub use inventory::{Layout, Machine, Placement, Sizes, place};
 pub use limits::{LimitTable, built_in_limits, named_limits};
@@ -181,6 +181,7 @@ impl Config {
             policy: floodwall_model::Policy {
                 exporters: self.file.exporters.clone(),
                 unlisted: self.file.limits.unlisted(),
+                link_alert: self.file.limits.link_alert,
                 ..self.file.policy.clone()
             },
         }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use floodwall_model::{BuiltIn, ClassLimit, Extras, Level, Limit, Limits};
+use floodwall_model::{BuiltIn, ClassLimit, Extras, Level, Limit, Limits, Percent};
 use serde::Deserialize;
 use serde::de::{self, DeserializeSeed, MapAccess, Visitor};
 
@@ -78,9 +78,23 @@ pub(crate) fn read_rate(text: &str, unit: Unit, decimal: char) -> Result<u64, St
     }
 }
 
-/// A value for every named limit, which of them nobody has set, and the hold.
+/// Reads a setting that can be turned off.
+fn unless_off<T>(text: &str, read: impl FnOnce(&str) -> Result<T, String>) -> Result<Option<T>, String> {
+    if ["off", "none"].iter().any(|word| text.eq_ignore_ascii_case(word)) {
+        Ok(None)
+    } else {
+        read(text).map(Some)
+    }
+}
+
+/// A value for every named limit, which of them nobody has set, and the other keys of `[limits]`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LimitTable([Limit; SUBJECTS.len()], BuiltIn, Option<u32>);
+pub struct LimitTable {
+    limits: [Limit; SUBJECTS.len()],
+    built_in: BuiltIn,
+    hold_s: Option<u32>,
+    pub(crate) link_alert: Option<Percent>,
+}
 
 impl Default for LimitTable {
     fn default() -> Self {
@@ -88,35 +102,35 @@ impl Default for LimitTable {
         limits[0] = Limit { pps: 200_000, bps: 2_000_000_000 };
         limits[1] = Limit { pps: 1_000_000, bps: 10_000_000_000 };
         limits[2] = Limit { pps: 20_000_000, bps: 200_000_000_000 };
-        Self(limits, BuiltIn::ALL, None)
+        Self { limits, built_in: BuiltIn::ALL, hold_s: None, link_alert: None }
     }
 }
 
 impl LimitTable {
     pub(crate) fn set(&mut self, name: LimitName, rate: u64) {
         if let Some(level) = Level::ALL.get(name.subject) {
-            self.1.remove(*level, name.unit);
+            self.built_in.remove(*level, name.unit);
         }
-        *self.0[name.subject].rate_mut(name.unit) = rate;
+        *self.limits[name.subject].rate_mut(name.unit) = rate;
     }
 
     pub(crate) fn read_hold(&mut self, text: &str, decimal: char) -> Result<(), String> {
-        self.2 = Some(hold::parse(text, decimal)?);
+        self.hold_s = Some(hold::parse(text, decimal)?);
         Ok(())
     }
 
     pub(crate) fn unlisted(&self) -> Option<Limit> {
-        self.0[UNLISTED].if_set()
+        self.limits[UNLISTED].if_set()
     }
 
     pub(crate) fn limits(&self) -> Limits {
-        let by_class = (self.0[LEVELS..TOTAL].iter().enumerate())
+        let by_class = (self.limits[LEVELS..TOTAL].iter().enumerate())
             .filter(|(_, limit)| limit.pps != UNLIMITED || limit.bps != UNLIMITED)
             .map(|(index, limit)| ClassLimit { classes: ClassLimit::subject(index), limit: *limit })
             .collect();
-        let Self([host, subnet, prefix, ..], built_in, hold_s) = *self;
+        let Self { limits: [host, subnet, prefix, ..], built_in, hold_s, .. } = *self;
         let mut limits = Limits { host, subnet, prefix, by_class, built_in, extras: None };
-        let [total, outbound] = [TOTAL, OUTBOUND].map(|subject| self.0[subject].if_set());
+        let [total, outbound] = [TOTAL, OUTBOUND].map(|subject| self.limits[subject].if_set());
         limits.change_extras(|extras| *extras = Extras { total, outbound, hold_s });
         limits
     }
@@ -166,14 +180,22 @@ impl<'de> Visitor<'de> for LimitTable {
 enum Key {
     Limit(LimitName),
     Hold,
+    LinkAlert,
 }
 
 impl<'de> Deserialize<'de> for Key {
     fn deserialize<D: de::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let name = String::deserialize(deserializer)?;
-        let known = LimitName::parse(&name).map(Self::Limit).or((name == "hold").then_some(Self::Hold));
+        let known = match &*name {
+            "hold" => Some(Self::Hold),
+            "link_alert" => Some(Self::LinkAlert),
+            name => LimitName::parse(name).map(Self::Limit),
+        };
         known.ok_or_else(|| {
-            de::Error::custom(format!("unknown limit `{name}`, expected {}, or hold", LimitName::choices()))
+            de::Error::custom(format!(
+                "unknown limit `{name}`, expected {}, or hold or link_alert",
+                LimitName::choices()
+            ))
         })
     }
 }
@@ -192,6 +214,7 @@ impl<'de> DeserializeSeed<'de> for Entry<'_> {
         let read = match self.0 {
             Key::Limit(name) => name.read(text.trim(), '.').map(|rate| self.1.set(name, rate)),
             Key::Hold => self.1.read_hold(text.trim(), '.'),
+            Key::LinkAlert => unless_off(text.trim(), str::parse).map(|share| self.1.link_alert = share),
         };
         read.map_err(de::Error::custom)
     }

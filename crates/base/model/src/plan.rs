@@ -10,7 +10,7 @@ use std::sync::Arc;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Customers, Epoch, Limit, List, Place, Row, routers};
+use crate::{Customers, Epoch, Limit, List, Percent, Place, Row, routers};
 
 /// A node's name, which its certificate carries.
 pub type NodeName = Arc<str>;
@@ -68,6 +68,9 @@ pub struct Policy {
     pub retention_days: u32,
     /// The limit for a subnet that no row owns. It only raises alerts.
     pub unlisted: Option<Limit>,
+    /// A link that is over this share of its speed raises an alert.
+    #[serde(default)]
+    pub link_alert: Option<Percent>,
     /// Which routers may export, and corrections to what they send.
     pub exporters: routers::Settings,
 }
@@ -83,6 +86,7 @@ impl Default for Policy {
             widest_v6: 20,
             retention_days: 30,
             unlisted: None,
+            link_alert: None,
             exporters: routers::Settings::default(),
         }
     }
@@ -203,8 +207,7 @@ impl Plan {
                 + 64 * row.limits.extras.iter().len()
         });
         let routers = exporters.routers.iter().map(|router| {
-            let labels =
-                router.name.iter().chain(router.interfaces.values()).map(|label| 60 + 4 * label.len());
+            let labels = router.labels().map(|label| 60 + 4 * label.len());
             100 + 4 * router.external_interfaces.len()
                 + 20 * router.other_addresses.len()
                 + labels.sum::<usize>()

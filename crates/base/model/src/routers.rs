@@ -7,7 +7,7 @@ use std::num::NonZeroU32;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::List;
+use crate::{Interface, List};
 
 /// A sampling rate above this is taken for a fault, such as swapped bytes, and is never applied.
 pub const MAX_SAMPLING_RATE: u32 = 1 << 20;
@@ -49,9 +49,9 @@ pub struct Router {
     pub other_addresses: Vec<IpAddr>,
     /// If unset, its records decide.
     pub exports: Option<ExportKind>,
-    /// Labels, by SNMP index.
+    /// By SNMP index.
     #[serde(default)]
-    pub interfaces: BTreeMap<u32, String>,
+    pub interfaces: BTreeMap<u32, Interface>,
     /// Replaces whatever rate the router announces.
     pub sampling_rate: Option<NonZeroU32>,
     /// Replaces what its export shows of how it samples.
@@ -129,6 +129,10 @@ impl Router {
         [&self.address].into_iter().chain(&self.other_addresses).map(IpAddr::to_canonical)
     }
 
+    pub(crate) fn labels(&self) -> impl Iterator<Item = &String> {
+        self.name.iter().chain(self.interfaces.values().map(|it| &it.name))
+    }
+
     /// Its corrections for an exporter at `address`, without what says which router that is.
     pub fn corrections_for(&self, address: IpAddr) -> Self {
         Self {
@@ -157,6 +161,8 @@ pub enum SettingsError {
     NamedTwice(String),
     #[error("router {address}: {label:?} is not one line of 1 to {MAX_LABEL} characters")]
     BadLabel { address: IpAddr, label: String },
+    #[error("link {0} could not be counted: its index must be above 0, and among any external_interfaces")]
+    Uncounted(crate::LinkId),
 }
 
 impl Settings {
@@ -178,9 +184,13 @@ impl Settings {
             if let Some(name) = router.name.as_ref().filter(|name| !named.insert(*name)) {
                 return Err(SettingsError::NamedTwice(name.clone()));
             }
-            if let Some(label) = router.name.iter().chain(router.interfaces.values()).find(|it| !is_label(it))
-            {
+            if let Some(label) = router.labels().find(|it| !is_label(it)) {
                 return Err(SettingsError::BadLabel { address, label: label.clone() });
+            }
+            let external = &router.external_interfaces;
+            let is_counted = |index| index != 0 && (external.is_empty() || external.contains(&index));
+            if let Some(link) = router.links().find(|it| !is_counted(it.id.index)) {
+                return Err(SettingsError::Uncounted(link.id));
             }
             for (key, value, most) in [
                 ("sampling_rate", router.sampling_rate.map_or(0, u32::from), MAX_SAMPLING_RATE),
@@ -214,7 +224,7 @@ impl Settings {
     pub fn names(&self, exporter: IpAddr, interface: u32) -> Names<'_> {
         self.router(exporter.to_canonical()).map_or_else(Names::default, |router| Names {
             router: router.name.as_deref(),
-            interface: router.interfaces.get(&interface).map(String::as_str),
+            interface: router.interfaces.get(&interface).map(|it| &*it.name),
         })
     }
 

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use floodwall_model::{
-    BySubject, Count, CustomerId, Epoch, Missing, RowsPrint, Shape, ShardId, Time, Volume,
+    BySubject, Count, CustomerId, Epoch, LinkId, Missing, RowsPrint, Shape, ShardId, Time, Volume,
 };
 use floodwall_sketch::{Findings, Question};
 use ipnet::IpNet;
@@ -77,6 +77,8 @@ pub enum Subject {
     },
     /// A network's addresses, in whatever rows they were.
     Network(IpNet),
+    /// A shard that did not count it throughout a minute gives [`Precision::Unknown`].
+    Link(LinkId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,11 +3,12 @@
 //! A delta leaves when a second has been sketched or a window closed, and otherwise twice a second.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use floodwall_exporters::{Exporters, Verdict};
 use floodwall_model::{Epoch, Instant, Plans, ShardId, Time};
-use floodwall_sketch::{Sample, Sketch, Sketcher};
+use floodwall_sketch::{Sample, Sketch, Sketchers};
 use floodwall_wire::delta::{Attribution, Delta, Incarnation};
 
 use crate::apart::{Apart, SourceIndex};
@@ -24,25 +25,26 @@ const BETWEEN_PARCELS: Duration = Duration::from_millis(90);
 const MOST_APART: usize = 16_384;
 
 /// What a source that is kept apart has brought since the last delta.
-#[derive(Default)]
 struct Unparcelled {
+    exporter: IpAddr,
     samples: Vec<Sample>,
     sketches: Vec<(ShardId, Sketch)>,
 }
 
 impl Unparcelled {
-    fn sketch(&mut self, sketcher: &mut Sketcher) {
-        self.samples.drain(..).for_each(|sample| sketcher.add(&sample));
+    fn sketch(&mut self, sketcher: &mut Sketchers) {
+        sketcher.add(self.exporter, &self.samples);
+        self.samples.clear();
         self.sketches.extend(sketcher.take_all());
     }
 }
 
 pub(crate) struct Counting {
     plans: Plans,
-    common: Sketcher,
+    common: Sketchers,
     unparcelled: BTreeMap<SourceIndex, Unparcelled>,
     /// Serves all the sources that are kept apart in turn.
-    for_parcels: Sketcher,
+    for_parcels: Sketchers,
     streams: Streams,
     verdicts: BTreeMap<Epoch, Verdict>,
     attributions: Vec<(ShardId, Attribution)>,
@@ -56,8 +58,8 @@ pub(crate) struct Counting {
 impl Counting {
     pub(crate) fn new(plans: Plans, incarnation: Incarnation, first_window: Epoch, now: Instant) -> Self {
         Self {
-            common: Sketcher::new(plans.clone()),
-            for_parcels: Sketcher::new(plans.clone()),
+            common: Sketchers::new(plans.clone()),
+            for_parcels: Sketchers::new(plans.clone()),
             plans,
             unparcelled: BTreeMap::new(),
             streams: Streams::new(incarnation, first_window),
@@ -78,10 +80,14 @@ impl Counting {
 
     /// `place` is that of their source, if it is kept apart.
     #[inline]
-    pub(crate) fn add<'a>(&mut self, place: Option<SourceIndex>, samples: impl Iterator<Item = &'a Sample>) {
-        let Some(place) = place else { return samples.for_each(|sample| self.common.add(sample)) };
-        let unparcelled = self.unparcelled.entry(place).or_default();
-        unparcelled.samples.extend(samples);
+    pub(crate) fn add(&mut self, exporter: IpAddr, place: Option<SourceIndex>, samples: &[Sample]) {
+        let Some(place) = place else { return self.common.add(exporter, samples) };
+        let unparcelled = self.unparcelled.entry(place).or_insert(Unparcelled {
+            exporter,
+            samples: Vec::new(),
+            sketches: Vec::new(),
+        });
+        unparcelled.samples.extend_from_slice(samples);
         if unparcelled.samples.len() >= MOST_APART {
             unparcelled.sketch(&mut self.for_parcels);
         }
@@ -127,9 +133,11 @@ impl Counting {
     fn fill_streams(&mut self, apart: &mut Apart, now: Instant) {
         let (streams, plans) = (&mut self.streams, &self.plans);
         let folded = apart.poll(now, self.common.oldest_held(), |place, parcel| {
-            let mut unparcelled = self.unparcelled.remove(&place).unwrap_or_default();
-            unparcelled.sketch(&mut self.for_parcels);
-            streams.add_parcel(&parcel, unparcelled.sketches, plans);
+            let sketches = self.unparcelled.remove(&place).map(|mut unparcelled| {
+                unparcelled.sketch(&mut self.for_parcels);
+                unparcelled.sketches
+            });
+            streams.add_parcel(&parcel, sketches.unwrap_or_default(), plans);
         });
         streams.set_folded(&folded);
         for (shard, sketch) in self.common.take(self.ended, self.closed) {

@@ -64,7 +64,7 @@ impl Samples {
     ) {
         for (run, samples) in self.by_run().filter(|(run, _)| !uncounted.contains(&run.sent)) {
             attributions.begin(run.exporter, run.arrived.0, run.arrived.1);
-            counting.add(run.place, samples.iter());
+            counting.add(run.exporter, run.place, samples);
             for sample in samples {
                 if sample.treatment != Treatment::Trusted {
                     attributions.add(sample);

@@ -123,7 +123,7 @@ impl Streams {
         self.shards.entry(shard).or_default();
         for epoch in sketch.epochs.start.max(self.oldest)..sketch.epochs.end {
             let Some(window) = self.window(epoch, plans) else { continue };
-            *window.totals.entry(shard).or_default() += sketch.total;
+            *window.totals.entry(shard).or_default() += sketch.carried();
             if window.is_closed {
                 self.shards.entry(shard).or_default().closes.insert(epoch);
             }

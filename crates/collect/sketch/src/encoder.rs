@@ -15,18 +15,29 @@ use crate::routes::{Route, Routes};
 use crate::sketch::{Key, Writer};
 use crate::{COLLECTOR_BOUND, Sketch};
 
+/// Turns a log into sketches. It is public only as a bound of [`crate::Sketcher`].
+pub trait Encode: Default {
+    fn encode(
+        &mut self,
+        log: &mut Log,
+        windows: (Range<Epoch>, &Plan),
+        allowance: (Count, fn(u64) -> u64),
+        out: &mut Vec<(ShardId, Sketch)>,
+    ) -> Count;
+}
+
 #[derive(Default)]
-pub(crate) struct Encoder {
+pub struct Encoder {
     /// Of the plan that was last used.
     routes: Option<Routes>,
     sorting: Log,
     writers: Vec<Writer>,
 }
 
-impl Encoder {
+impl Encode for Encoder {
     /// Sketches a log for some windows that have one plan. Hosts stay unlisted within `spend` of the allowance: the
     /// collectors' share of the log's total, and what is `unspent` from earlier sketches. Returns what is unspent then.
-    pub(crate) fn encode(
+    fn encode(
         &mut self,
         log: &mut Log,
         (epochs, plan): (Range<Epoch>, &Plan),

@@ -9,6 +9,7 @@ mod address;
 mod by_class;
 mod encoder;
 mod flows;
+mod links;
 mod log;
 mod peaks;
 mod radix;
@@ -16,15 +17,18 @@ mod routes;
 mod sample;
 mod sketch;
 mod sketcher;
+mod sketchers;
 mod snapshot;
 mod summary;
 mod units;
 mod varint;
 
+pub use links::LinkCounts;
 pub use peaks::{HELD_SECONDS, Peak, Peaks};
 pub use sample::{Sample, Treatment};
 pub use sketch::{Entry, Sketch, Writer};
 pub use sketcher::Sketcher;
+pub use sketchers::Sketchers;
 pub use snapshot::Snapshot;
 pub use summary::{
     Answer, Bounds, Breakdown, By, Cell, Findings, Key, Line, MalformedSummary, Question, Scope, Summary,

@@ -48,7 +48,7 @@ impl Piece {
 }
 
 #[derive(Default)]
-pub(crate) struct Log {
+pub struct Log {
     pub(crate) v4: Vec<(u32, Piece)>,
     pub(crate) v6: Vec<(V6, Piece)>,
     pub(crate) large: Vec<Count>,

@@ -4,11 +4,12 @@
 //! late and the long flows that passed through it. The fewer sketches it takes, the shorter they are together.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::ops::Range;
 
 use floodwall_model::{Count, Epoch, Plans, ShardId, Time};
 
-use crate::encoder::Encoder;
+use crate::encoder::{Encode, Encoder};
 use crate::flows::{Flows, RUNS};
 use crate::log::Log;
 use crate::{Sample, Sketch};
@@ -33,7 +34,7 @@ const LONGEST_FLOW: Epoch = 3600;
 const AHEAD: Epoch = 16;
 
 /// A collector's traffic that it has yet to send.
-pub struct Sketcher {
+pub struct Sketcher<E = Encoder> {
     plans: Plans,
     /// The second of the last sample, which is nearly always that of the next. It is not among `seconds`.
     current: (Epoch, OpenSecond),
@@ -46,7 +47,7 @@ pub struct Sketcher {
     ended: Epoch,
     /// How many times `ended` has changed.
     round: u64,
-    encoder: Encoder,
+    pub(crate) encoder: E,
     /// The memory of the largest log that has been sketched.
     spare: Log,
     ready: Vec<(ShardId, Sketch)>,
@@ -61,6 +62,12 @@ struct OpenSecond {
 
 impl Sketcher {
     pub fn new(plans: Plans) -> Self {
+        Self::with_encoder(plans)
+    }
+}
+
+impl<E: Encode> Sketcher<E> {
+    pub(crate) fn with_encoder(plans: Plans) -> Self {
         Self {
             plans,
             current: (Epoch::MIN, OpenSecond::default()),
@@ -71,7 +78,7 @@ impl Sketcher {
             unspent: BTreeMap::new(),
             ended: Epoch::MIN,
             round: 0,
-            encoder: Encoder::default(),
+            encoder: E::default(),
             spare: Log::default(),
             ready: Vec::new(),
         }
@@ -84,11 +91,16 @@ impl Sketcher {
     /// Counts a sample, unless it is for no customer.
     #[inline(always)]
     pub fn add(&mut self, sample: &Sample) {
+        self.add_under(sample.dst, sample);
+    }
+
+    #[inline(always)]
+    pub(crate) fn add_under(&mut self, dst: IpAddr, sample: &Sample) {
         let epoch = sample.end.epoch();
         if sample.start >= Time::start_of(epoch) {
-            self.log(epoch).add(sample.dst, sample.class, sample.count(), sample.rate);
+            self.log(epoch).add(dst, sample.class, sample.count(), sample.rate);
         } else {
-            self.spread(sample);
+            self.spread(dst, sample);
         }
         self.pieces += 1;
         if self.pieces > MOST_PIECES {
@@ -119,8 +131,8 @@ impl Sketcher {
 
     /// The shares add up exactly, and the last second's holds the record.
     #[inline(never)]
-    fn spread(&mut self, sample: &Sample) {
-        let (&Sample { dst, class, .. }, last) = (sample, sample.end.epoch());
+    fn spread(&mut self, dst: IpAddr, sample: &Sample) {
+        let (class, last) = (sample.class, sample.end.epoch());
         let before_last = sample.before(Time::start_of(last));
         self.log(last).add(dst, class, sample.count().zip(before_last, u64::wrapping_sub), 1);
         if sample.start.epoch() + 1 == last {

@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use floodwall_model::{Count, Plan};
 
 use crate::summary::plain;
-use crate::{Findings, MINUTE_BOUND, Question, Sketch, Summary, WINDOW_BOUND};
+use crate::{Findings, LinkCounts, MINUTE_BOUND, Question, Sketch, Summary, WINDOW_BOUND};
 
 type Making = Box<dyn FnOnce() -> Sketch + Send>;
 
@@ -74,6 +74,11 @@ impl Snapshot {
     /// This shard's part of the answer.
     pub fn find(&self, question: &Question) -> Findings {
         let Some(plan) = self.plan() else { return Summary::default().find(question, None) };
+        if let Some(breakdown) = question.breakdown.as_ref().filter(|it| it.is_of_links()) {
+            let links = self.sum().links().map(|it| it.declared_in(&[plan])).unwrap_or_default();
+            let (rows, covered) = links.find(breakdown);
+            return Findings { total: self.sum().total, rows, covered, ..Findings::default() };
+        }
         plain::find(self.sum(), question, plan)
             .unwrap_or_else(|| Summary::of(plan, self.sum(), Some(question)).find(question, Some(plan)))
     }
@@ -99,6 +104,9 @@ impl Snapshot {
             let allowed = sum.total.map(|amount| amount / MINUTE_BOUND);
             minute.add(Summary::of(plan, &sum.thinned(plan, allowed, 60), None).with_idle_rows(plan));
         }
-        minute.with_lasting_rows(&plans)
+        let links = LinkCounts::sum(sums.iter().filter_map(|part| part.sum().links()));
+        minute
+            .with_lasting_rows(&plans)
+            .with_links(links.map(|it| it.declared_in(&plans)).unwrap_or_default())
     }
 }

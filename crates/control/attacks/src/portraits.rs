@@ -2,15 +2,17 @@
 //!
 //! The collectors are asked directly, so no replica's detector has any part in it.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use floodwall_controller::{Handle, Shards};
 use floodwall_fingerprint::thin;
-use floodwall_model::{Plan, Role, Time, outermost};
+use floodwall_model::{Plan, Role, Time, Volume, outermost};
 use floodwall_query::{Error, Period, Reader};
-use floodwall_rules::Description;
-use floodwall_wire::draw::{Draw, Specimen};
+use floodwall_rules::{Description, Facet, Part, Parts};
+use floodwall_wire::draw::{Draw, RowDraw, Specimen};
 use floodwall_wire::query::{Reply, Request, Status, Subject};
 use futures_util::future::join_all;
 use ipnet::IpNet;
@@ -25,6 +27,7 @@ const PATIENCE: Duration = Duration::from_millis(750);
 const SPECIMENS: [usize; 2] = [2000, 400];
 /// A question names at most so many networks.
 const MOST_NETWORKS: usize = 64;
+const NAMED_CUSTOMERS: usize = 10;
 /// A window this old says who is missing from it.
 const SETTLED_SECONDS: i64 = 4;
 
@@ -35,6 +38,8 @@ pub struct Drawing {
     pub seconds: u32,
     /// No router or collector is known to be missing from it.
     pub is_whole: bool,
+    /// A second of each row's traffic, if that was asked for.
+    pub rows: Vec<RowDraw>,
     specimens: Vec<Specimen>,
 }
 
@@ -67,8 +72,9 @@ impl Portraits {
         let heard_ms = heard_ms.ok_or_else(|| Error::Unavailable("no collector has answered".into()))?;
         Ok(Drawing {
             at,
-            seconds: heard_ms.div_ceil(1000),
+            seconds: heard_ms.div_ceil(1000).max(1),
             is_whole: answers.len() == collectors.len() && was_counted_whole == Ok(true),
+            rows: RowDraw::sums(answers.iter().flat_map(|it| it.rows.iter().copied())),
             specimens: answers.into_iter().flat_map(|it| it.specimens).collect(),
         })
     }
@@ -86,13 +92,31 @@ impl Portraits {
 
     /// Its volumes are those of all the drawing's seconds. `None` if it has no specimen. It takes milliseconds, and may read a file.
     pub fn describe(&self, drawing: Drawing, plan: &Plan) -> Option<Description> {
-        let Drawing { at, seconds, is_whole, mut specimens } = drawing;
+        let Drawing { at, seconds, is_whole, rows, mut specimens } = drawing;
         thin(&mut specimens, SPECIMENS[0], |it| &mut it.portion);
         specimens.iter_mut().for_each(|it| it.portion = it.portion.times(seconds as f32));
         let mut atlas = self.atlas.lock().unwrap_or_else(PoisonError::into_inner);
         atlas.refresh();
-        describe_all((&specimens, at), is_whole, &plan.policy.exporters, |source| atlas.home_of(source))
+        let mut description =
+            describe_all((&specimens, at), is_whole, &plan.policy.exporters, |source| atlas.home_of(source))?;
+        description
+            .facets
+            .extend((!rows.is_empty()).then(|| (Facet::Customers, busiest(&rows, seconds, plan))));
+        Some(description)
     }
+}
+
+/// The customers with the most bytes, whether or not they stand out.
+fn busiest(rows: &[RowDraw], seconds: u32, plan: &Plan) -> Parts {
+    let mut sums = BTreeMap::<&str, Volume>::new();
+    for (row, own) in rows.iter().filter_map(|it| Some((plan.customers.row_around(it.row)?, it))) {
+        *sums.entry(&row.customer).or_default() += own.volume().times(seconds.into());
+    }
+    let mut sums = Vec::from_iter(sums);
+    sums.sort_by_key(|(_, volume)| Reverse(volume.bytes));
+    let others = sums.split_off(sums.len().min(NAMED_CUSTOMERS)).iter().map(|(_, it)| it.packets).sum();
+    let heaviest = sums.into_iter().map(|(name, volume)| Part { key: name.into(), label: None, volume });
+    Parts { heaviest: heaviest.collect(), others, unknown: 0 }
 }
 
 /// A few networks that hold all of these, in order and apart.

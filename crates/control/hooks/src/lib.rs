@@ -20,6 +20,7 @@ mod pace;
 mod queue;
 mod reconciler;
 mod script;
+mod warning;
 mod webhook;
 
 use std::io;
@@ -105,6 +106,9 @@ impl Sender {
     /// A rule keeps the rate at which it was proved, which is near the limit however large the flood grew, and can stand
     /// through several attacks. So the peak is taken from the record of the event's attack.
     async fn news(&self, event: Event, reach: Reach) -> News {
+        if event.rule.warning.is_some() {
+            return News { event, reach, record: None, peak: Volume::ZERO };
+        }
         let attack = self.controller.peek(|ledger| ledger.attacks().of_event(&event).cloned());
         let mut news = News::new(event, reach, attack.as_deref());
         let recorded = match &news.record {

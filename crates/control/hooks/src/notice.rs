@@ -38,7 +38,10 @@ impl Notice {
             EventKind::Change => ("change", "changed"),
             EventKind::End => ("end", "ended"),
         };
+        let target =
+            rule.warning.as_deref().map_or_else(|| rule.target().to_string(), crate::warning::subject);
         let matched = match rule.filter.step() {
+            _ if let Some(warning) = &rule.warning => warning.concern.kind().into(),
             Mitigation::Filter => protocols(rule).join(", "),
             Mitigation::Divert => "diverted".into(),
             Mitigation::Blackhole => "blackhole".into(),
@@ -49,7 +52,7 @@ impl Notice {
             sequence: event.sequence,
             event: format!("{subject}.{kind}"),
             at: rule.ending.as_ref().map_or(event.at, |it| it.at),
-            text: format!("floodwall {subject} {} on {} ({matched}) {verb}", rule.id(), rule.target()),
+            text: format!("floodwall {subject} {} on {target} ({matched}) {verb}", rule.id()),
             rest: json!({ "rule": describe(rule) }),
         }
     }

@@ -21,7 +21,7 @@ impl Severity {
     /// `is_uncarried` says that no edge has the rule.
     pub(crate) fn of(rule: &Rule, is_uncarried: bool) -> Self {
         match (&rule.origin, rule.filter.step()) {
-            _ if rule.dropped_by().is_some() => Self::Warning,
+            _ if rule.dropped_by().is_some() || rule.warning.is_some() => Self::Warning,
             _ if is_uncarried => Self::Critical,
             (Origin::Alert(_), _) | (_, Mitigation::Blackhole) => Self::Critical,
             (_, Mitigation::Divert) => Self::Error,

@@ -23,6 +23,7 @@ pub enum Facet {
     /// Only traffic that is no single flood is divided in the rest of these ways.
     Kinds,
     Destinations,
+    Customers,
 }
 
 impl Facet {
@@ -39,6 +40,7 @@ impl Facet {
             Self::TcpFlags => "TCP flags",
             Self::Kinds => "Kind of traffic",
             Self::Destinations => "Destination",
+            Self::Customers => "Customer",
         }
     }
 }
@@ -65,6 +67,17 @@ impl Description {
 
     pub fn outgrows(&self, old: &Self) -> bool {
         !self.total.within(old.total.times(Self::LARGER))
+    }
+
+    /// From one whose volumes are those of so many seconds.
+    pub fn per_second(mut self, seconds: u32) -> Self {
+        let mean = |sum: u64| sum / u64::from(seconds);
+        let of_both = |it: Volume| Volume { packets: mean(it.packets), bytes: mean(it.bytes) };
+        for Parts { heaviest, others, unknown } in self.facets.values_mut() {
+            heaviest.iter_mut().for_each(|part| part.volume = of_both(part.volume));
+            (*others, *unknown) = (mean(*others), mean(*unknown));
+        }
+        Self { total: of_both(self.total), ..self }
     }
 
     /// Each share is within this much of the truth, 19 times in 20.

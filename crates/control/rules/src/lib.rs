@@ -33,6 +33,7 @@ mod sightings;
 mod spans;
 mod verdict;
 mod view;
+mod warnings;
 mod warrant;
 
 pub use attack::{Answer, Attack, LaterFlood};
@@ -53,4 +54,5 @@ pub use rule::{Change, EndedBy, Ending, Lifting, Origin, Rule, Step, Unblocked};
 pub use sight::{Override, Sight, wider_rules};
 pub use sightings::Sighting;
 pub use view::{EdgeState, EdgeView, RuleView, State};
+pub use warnings::{Concern, Finding, Warning, WarningNews, Warnings};
 pub use warrant::SealKey;

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::policy::Forbidden;
-use crate::{Description, Measure, Order, Sighting};
+use crate::{Description, Measure, Order, Sighting, Warning};
 
 /// A timeline keeps its first step, its last change of hands and the latest steps, this many in all.
 const TIMELINE_STEPS: usize = 32;
@@ -41,6 +41,9 @@ pub struct Rule {
     pub description: Option<Arc<Description>>,
     /// Set for an alert on what a customer sends, or on what goes to no customer.
     pub sighting: Option<Box<Sighting>>,
+    /// Set for an alert on trouble that is under every limit.
+    #[serde(default)]
+    pub warning: Option<Box<Warning>>,
     pub detected_at: Time,
     pub acknowledged_at: Time,
     /// When the last enforcer confirmed it.
@@ -95,6 +98,7 @@ impl Rule {
             crossed: Vec::new(),
             description: None,
             sighting: None,
+            warning: None,
             detected_at: at,
             acknowledged_at: at,
             installed_at: None,
@@ -300,6 +304,8 @@ pub enum Unblocked {
     Outbound,
     /// No row owns the addresses that it goes to.
     Unlisted,
+    /// It is no flood that was proved.
+    Warning,
 }
 
 impl fmt::Display for Unblocked {
@@ -308,6 +314,7 @@ impl fmt::Display for Unblocked {
             Self::AlertOnly => f.write_str("alert-only is set"),
             Self::Outbound => f.write_str("the address is sending it, and no rule stops outbound traffic"),
             Self::Unlisted => f.write_str("no row of the customer file owns the addresses that it goes to"),
+            Self::Warning => f.write_str("this is only a warning"),
             Self::Paused => f.write_str("blocking is paused"),
             Self::Suppressed { .. } => f.write_str("an operator withdrew its rule"),
             Self::Forbidden(why) => why.fmt(f),
@@ -442,11 +449,14 @@ pub enum EndedBy {
     Unwatched,
     /// A new plan has none of an alert's addresses.
     Unmeasured,
+    /// A warning's cause has gone.
+    Calm,
 }
 
 impl fmt::Display for EndedBy {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Calm => f.write_str("it has been calm for five minutes"),
             Self::Quiet => f.write_str("its traffic stayed under the limit"),
             Self::Operator { by, comment, .. } if comment.is_empty() => write!(f, "withdrawn by {by}"),
             Self::Operator { by, comment, .. } => write!(f, "withdrawn by {by}: {comment}"),

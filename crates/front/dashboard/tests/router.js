@@ -23,6 +23,8 @@ export class Router {
   /** How long after its packets a record is exported. */
   lagMs = 0;
   source = "192.0.2.1";
+  /** The SNMP index by which its traffic comes in. */
+  interface = 0;
   announcesRate = true;
   /** Adds 12,000 records a second, scattered over the even addresses of 198.18.128.0/17. */
   isScattering = false;
@@ -79,6 +81,7 @@ export class Router {
       [packets, 500 * packets, uptime - now + flowsAt, uptime - now + flowsAt].forEach((word, index) =>
         record.writeUInt32BE(word, 16 + 4 * index),
       );
+      record.writeUInt16BE(this.interface, 12);
       record.writeUInt16BE(40_000, 32);
       record.writeUInt16BE(443, 34);
       record.set(this.syns.has(address) ? [SYN, TCP] : [0, UDP], 37);

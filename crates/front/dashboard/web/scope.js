@@ -3,15 +3,16 @@
 import { Answer, call } from "./api.js";
 import { target } from "./format.js";
 
-/** @typedef {"carrier" | "customer" | "prefix" | "subnet" | "host"} Level */
+/** @typedef {"carrier" | "customer" | "prefix" | "subnet" | "host" | "link"} Level */
 
 /** The breakdowns that make sense at each level. The first is the usual next step down. */
 const BREAKDOWNS = {
-  carrier: ["customer", "prefix", "subnet", "host", "protocol"],
+  carrier: ["customer", "prefix", "subnet", "host", "protocol", "interface"],
   customer: ["prefix", "subnet", "host", "protocol"],
   prefix: ["subnet", "host", "prefix", "protocol"],
   subnet: ["host", "protocol"],
   host: ["protocol"],
+  link: ["protocol"],
 };
 const ROWS_LIFE_MS = 30_000;
 
@@ -34,24 +35,35 @@ export function subnetOf(address) {
 }
 
 export class Scope {
-  /** @param {{ customer?: string, within?: string }} query */
-  constructor({ customer, within }) {
+  /** @param {{ customer?: string, within?: string, link?: string }} query */
+  constructor({ customer, within, link }) {
+    this.link = customer || within ? undefined : link;
     this.within = within && target(within);
     this.customer = within ? undefined : customer;
-    this.name = this.within || this.customer || "All customers";
     /** @type {Level} */
-    this.level = this.customer ? "customer" : "carrier";
+    this.level = this.customer ? "customer" : this.link ? "link" : "carrier";
     if (this.within) {
       const isWide = length(this.within) < (this.within.includes(":") ? 48 : 24);
       this.level = isWide ? "prefix" : this.within.includes("/") ? "subnet" : "host";
     }
     this.breakdowns = BREAKDOWNS[this.level];
-    this.query = { customer: this.customer, within: this.within };
+    this.query = { customer: this.customer, within: this.within, link: this.link };
+    /** @type {Answer<{ links: Link[], link_alert: number | null }>} */
+    this.links = new Answer(() => call("GET", "links", { q: this.link }), ROWS_LIFE_MS);
     /** The rows of the customer file that overlap it. @type {Answer<Prefixes>} */
     this.rows = new Answer(
       () => call("GET", "customers", { customer: this.customer, q: this.within }),
       ROWS_LIFE_MS,
     );
+  }
+
+  get name() {
+    return this.within || this.customer || this.declared?.label || this.link || "All customers";
+  }
+
+  /** The link that it is, once that is known. */
+  get declared() {
+    return this.link ? this.links.value?.links.find(({ key }) => key === this.link) : undefined;
   }
 
   /** Whether it is a network that no row overlaps. */
@@ -77,8 +89,8 @@ export class Scope {
 
   /** The limit that applies to exactly this network, if one does. @returns {Rate | undefined} */
   get limit() {
-    const { owner, within = "" } = this;
-    if (!owner) return undefined;
+    const { owner, within = "", declared } = this;
+    if (!owner) return declared && { pps: null, bps: declared.speed_bps };
     const isSubnet = length(within) === (within.includes(":") ? 48 : 24);
     const level =
       this.level === "host"
@@ -94,6 +106,7 @@ export class Scope {
     const { owner, within } = this;
     /** @type {[string, Query][]} */
     const steps = this.level === "carrier" ? [] : [["All customers", {}]];
+    if (this.link) steps.push(["Links", { by: "interface" }]);
     if (!owner || !within) return steps;
     steps.push([owner.customer, { customer: owner.customer }]);
     if (length(owner.prefix) < length(within)) steps.push([owner.prefix, { within: owner.prefix }]);

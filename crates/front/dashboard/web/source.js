@@ -107,7 +107,7 @@ export class Source {
   }
 
   marks() {
-    return !this.isLive && live.hasTime ? this.#marks.value?.all : undefined;
+    return !this.isLive && live.hasTime && !this.scope.link ? this.#marks.value?.all : undefined;
   }
 
   /** @returns {Span} */
@@ -128,11 +128,12 @@ export class Source {
     if (this.#history.error) return this.#whyNoMinute();
     const marked = this.#marks.error
       ? `Attacks are not marked: ${this.#marks.error}.`
-      : this.#marks.value?.isCutShort && `Only the latest ${MOST_MARKS} attacks are marked.`;
+      : this.marks() && this.#marks.value?.isCutShort && `Only the latest ${MOST_MARKS} attacks are marked.`;
     const words = [
       !this.isOfScope() && `The charts show all of ${this.history()?.network}.`,
       `Each step is the mean of ${this.#step === 60 ? "a minute" : duration(1000 * this.#step)}.`,
       marked,
+      this.#filters.by === "interface" && "The charts show all traffic to customers.",
       `Drag to zoom, or click a step to ${this.#step === 60 ? "break it down" : "open it"}.`,
     ];
     return words.filter(Boolean).join(" ");

@@ -23,8 +23,11 @@ const FILTERING: [&str; 5] = ["matches", "protocols", "signatures", "drop", "rat
 #[derive(clap::Args)]
 pub(crate) struct Add {
     /// An address or a network
-    #[arg(value_parser = parse_network)]
-    target: IpNet,
+    #[arg(value_parser = parse_network, required_unless_present = "link")]
+    target: Option<IpNet>,
+    /// In place of a target, drop what is matched on the fewest rows that bring this link under `link_alert`
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["target", "rate_limit", "divert", "blackhole", "replace"])]
+    link: Option<String>,
     /// Match these packets: a protocol, and any of src, src-port, dst-port, length, flags and fragment, such as
     /// 'udp src-port 53 length 1024-1535' or 'tcp flags syn,!ack'. It may be repeated [default: everything]
     #[arg(long = "match", value_name = "MATCH")]
@@ -75,7 +78,7 @@ fn parse_seconds(text: &str) -> Result<NonZeroU32, String> {
 
 pub(crate) fn run(add: Add, client: &Client, by: Option<String>, json: bool) -> Result<()> {
     let new = NewRule {
-        target: add.target.to_string(),
+        target: add.target.map(|it| it.to_string()).unwrap_or_default(),
         matches: add.matches.map(|all| all.iter().map(|selector| selector.to_string().into()).collect()),
         protocols: add.protocols,
         signatures: add.signatures,
@@ -92,6 +95,9 @@ pub(crate) fn run(add: Add, client: &Client, by: Option<String>, json: bool) -> 
         replace: add.replace,
         revision: None,
     };
+    if let Some(link) = add.link {
+        return crate::link_order::run(link, new, add.dry_run, client, json);
+    }
     if add.dry_run {
         return print(json, client.send(Method::POST, Route::new("rules/review"), &new)?, review);
     }

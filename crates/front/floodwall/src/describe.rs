@@ -16,13 +16,16 @@ pub(crate) struct Args {
     cluster: Cluster,
     /// An address, a network or a customer's name [default: every customer]
     target: Option<String>,
+    /// What enters by this link, in place of a target
+    #[arg(long, value_name = "NAME", conflicts_with = "target")]
+    link: Option<String>,
     /// The last ten seconds, or the last ten minutes
     #[arg(long, value_parser = ["now", "10m"], default_value = "now")]
     over: String,
 }
 
-pub(crate) fn run(Args { cluster, target, over }: Args) -> Result<()> {
-    let route = Route::new("describe").maybe("target", target).with("over", &over);
+pub(crate) fn run(Args { cluster, target, link, over }: Args) -> Result<()> {
+    let route = Route::new("describe").maybe("target", target).maybe("link", link).with("over", &over);
     print(cluster.json, cluster.connect()?.get(route)?, |Portrait { seconds, makeup, complete }| {
         match &makeup.described {
             Some(it) => {

@@ -203,7 +203,7 @@ fn lines(
     header_due: &mut bool,
 ) -> Result<Vec<u8>> {
     let (time, status) = (&moment(Time::start_of(epoch)), &status);
-    let lines = rows.iter().map(|&Row { ref key, records, packets, bytes, exact }| Line {
+    let lines = rows.iter().map(|&Row { ref key, records, packets, bytes, exact, .. }| Line {
         epoch,
         time,
         status,

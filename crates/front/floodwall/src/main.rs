@@ -18,6 +18,7 @@ mod https;
 mod incidents;
 mod init;
 mod leftovers;
+mod link_order;
 mod load;
 mod narrator;
 mod nodes;
@@ -73,7 +74,7 @@ enum Command {
     Audit(audit::Args),
     /// Show the health of the nodes and routers
     Status(status::Args),
-    /// Show the busiest customers, prefixes, hosts or protocols
+    /// Show the busiest customers, prefixes, hosts, protocols or links
     Top(top::Args),
     /// Show what the traffic to an address, a network or a customer is made of
     Describe(describe::Args),

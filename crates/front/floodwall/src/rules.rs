@@ -30,7 +30,7 @@ pub(crate) struct Args {
 enum Action {
     /// The rules in force (the default)
     List,
-    /// The floods that are going on and not blocked
+    /// The floods that are going on and not blocked, and the warnings of trouble under every limit
     Alerts,
     /// The rules and alerts that have ended, the latest first
     History {
@@ -145,9 +145,9 @@ pub(crate) fn table(rules: &[Rule]) -> Result<()> {
         let live = rule.live.as_ref();
         table.row([
             rule.id.to_string(),
-            rule.target.to_string(),
+            rule.warning.as_ref().and_then(|it| it.link.clone()).unwrap_or_else(|| rule.target.to_string()),
             rule.customer.clone(),
-            rule.matches(),
+            or_dash(rule.warning.is_none().then(|| rule.matches())),
             state(rule),
             moment(rule.detected_at),
             or_dash(live.map(|live| units::bounded(live.seen, live.seen_complete, units::traffic))),
@@ -165,6 +165,7 @@ pub(crate) fn state(rule: &Rule) -> String {
         rule.live.as_ref().filter(|_| rule.state != Stage::Alert).and_then(|live| live.edges_unreachable);
     let stage = if rule.lifted { "lifted".into() } else { units::name(rule.state) };
     let mut words = vec![stage];
+    words.extend(rule.warning.as_ref().and(rule.kind).map(units::name));
     words.extend((rule.direction == Direction::Outbound).then(|| units::name(rule.direction)));
     words
         .extend((rule.mitigation != Mitigation::Filter).then(|| units::name(rule.mitigation).to_uppercase()));

@@ -4,6 +4,7 @@ use std::io::{IsTerminal, stdout};
 use std::time::Duration;
 
 use anyhow::Result;
+use clap::builder::ArgPredicate;
 use floodwall_api::traffic::Report;
 use floodwall_config::parse_network;
 use floodwall_model::{Epoch, Protocol, Time};
@@ -40,7 +41,7 @@ pub(crate) struct Args {
 #[derive(clap::Args)]
 pub(crate) struct Filters {
     /// What the rows are
-    #[arg(long, default_value = "customer", value_parser = ["customer", "prefix", "subnet", "host", "protocol"])]
+    #[arg(long, default_value = "customer", value_parser = ["customer", "prefix", "subnet", "host", "protocol", "interface"], default_value_if("link", ArgPredicate::IsPresent, "protocol"))]
     pub(crate) by: String,
     /// Only this protocol: tcp, udp, icmp, gre, esp or other
     #[arg(long, value_parser = units::parse_name::<Protocol>)]
@@ -51,6 +52,9 @@ pub(crate) struct Filters {
     /// Only the traffic to this network or address
     #[arg(long, value_name = "NETWORK", value_parser = parse_network, conflicts_with = "customer")]
     pub(crate) within: Option<IpNet>,
+    /// Only what enters by this link, by protocol
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["customer", "within"])]
+    link: Option<String>,
 }
 
 impl Filters {
@@ -63,6 +67,7 @@ impl Filters {
             .maybe("protocol", self.protocol)
             .maybe("customer", self.customer.as_ref())
             .maybe("within", self.within)
+            .maybe("link", self.link.as_ref())
     }
 }
 
@@ -123,7 +128,10 @@ fn show_all(reports: &[Report], args: &Args) -> Result<()> {
 }
 
 /// An open second is still filling, so only a complete one's figures are more than lower bounds.
-fn show(report: &Report, &Args { filters: Filters { ref by, .. }, limit, at, .. }: &Args) -> Result<()> {
+fn show(
+    report: &Report,
+    &Args { filters: Filters { ref by, ref link, .. }, limit, at, .. }: &Args,
+) -> Result<()> {
     if let Some(why) = &report.uncounted {
         return output::line(format!(
             "Not counted at {}. {why}",
@@ -143,7 +151,9 @@ fn show(report: &Report, &Args { filters: Filters { ref by, .. }, limit, at, .. 
     for missing in &report.missing {
         output::line(format!("missing {} {}: {}", units::name(missing.kind), missing.name, missing.reason))?;
     }
-    let mut table = Table::new(&[&by.to_uppercase(), "PACKETS", "BITS", "SHARE", "RECORDS"]);
+    let whole = report.covered.filter(|_| link.is_some()).unwrap_or(report.total);
+    let share = if by == "interface" { "OF SPEED" } else { "SHARE" };
+    let mut table = Table::new(&[&by.to_uppercase(), "PACKETS", "BITS", share, "RECORDS"]);
     let about = if is_complete { "" } else { "≈ " };
     for row in report.rows.iter().cloned() {
         let sign = match (is_complete, row.exact) {
@@ -153,10 +163,13 @@ fn show(report: &Report, &Args { filters: Filters { ref by, .. }, limit, at, .. 
             (false, false) => "≈ ",
         };
         table.row([
-            row.key,
+            row.label.map_or(row.key.clone(), |label| format!("{} ({label})", row.key)),
             format!("{sign}{}", scaled(row.packets as f64, "pps")),
             format!("{sign}{}", scaled(row.bytes as f64 * 8.0, "bps")),
-            format!("{about}{:.1}%", 100.0 * row.packets as f64 / report.total.packets.max(1) as f64),
+            format!(
+                "{about}{:.1}%",
+                100.0 * row.load.unwrap_or(row.packets as f64 / whole.packets.max(1) as f64)
+            ),
             row.records.to_string(),
         ]);
     }

@@ -1,4 +1,4 @@
-//! The index from which a series is read: each minute's counts by customer and by row, sorted and cut into pages.
+//! The index from which a series is read: each minute's counts by customer, by row and by link, sorted and cut into pages.
 //!
 //! A customer's month is 43,200 minutes. With this index each of them costs one small page, however many customers
 //! there are. A network's rows are neighbours, and are found under whatever name they had at the time.
@@ -11,7 +11,7 @@ use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use floodwall_model::{Count, CustomerId, Customers, Epoch};
+use floodwall_model::{Count, CustomerId, Customers, Epoch, LinkId};
 use floodwall_sketch::Summary;
 use floodwall_wire::query::Subject;
 use ipnet::IpNet;
@@ -57,6 +57,11 @@ fn row_key(address: IpAddr, prefix_len: u8, customer: &str) -> Vec<u8> {
     }
 }
 
+/// It comes after every row's.
+fn link_key(link: LinkId) -> Vec<u8> {
+    [&[7], &row_key(link.router, 0, NOBODY)[..], &link.index.to_be_bytes()].concat()
+}
+
 fn key_of(prefix: IpNet, customer: &str) -> Vec<u8> {
     row_key(prefix.network(), prefix.prefix_len(), customer)
 }
@@ -79,6 +84,7 @@ pub(crate) fn keys_of(subject: &Subject) -> Option<RangeInclusive<Vec<u8>>> {
         Subject::Carrier => return None,
         Subject::Customer(customer) => only(customer_key(customer)),
         Subject::Row { customer, prefix } => only(key_of(*prefix, customer)),
+        Subject::Link(link) => only(link_key(*link)),
         Subject::Network(network) => key_of(*network, NOBODY)..=row_key(network.broadcast(), u8::MAX, NOBODY),
     })
 }
@@ -103,6 +109,9 @@ pub(crate) fn pages(
             }
         }
     }
+    entries.extend(
+        summary.links().iter().map(|(link, counts)| (link_key(link), (counts, CustomerId::INHERITED))),
+    );
     let entries = Vec::from_iter(entries);
     let mut compressor = zstd::bulk::Compressor::new(1).expect("the level is valid");
     let mut place = Place { start, after: Vec::new(), through: Vec::new(), around: Vec::new() };

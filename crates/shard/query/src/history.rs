@@ -177,7 +177,13 @@ impl<A: Aggregators> Reader<A> {
             };
             if parts.iter().zip(&shards).all(is_final) {
                 let is_superseded = shards[..then].iter().any(|(account, _)| account.is_superseded(start));
-                minutes.push((start, sum(&parts, is_superseded)));
+                let mut minute = sum(&parts, is_superseded);
+                if matches!(subject, Subject::Link(_)) {
+                    // Only its own shard knows of it.
+                    minute.precision =
+                        parts.iter().flatten().map(|it| it.precision).min().unwrap_or(Precision::Unknown);
+                }
+                minutes.push((start, minute));
             }
         }
         Ok(minutes)

@@ -202,6 +202,7 @@ fn true_rows<'a>(records: impl Iterator<Item = &'a Truth>, breakdown: &Breakdown
             (_, By::Prefix) => Key::Network(record.row),
             (_, By::Subnet) => Key::Network(subnet_of(record.address)),
             (_, By::Host) => Key::Host(record.address),
+            (_, By::Interface) => continue,
             (_, By::Protocol) => Key::Protocol(record.protocol),
         };
         *rows.entry(key).or_default() += record.count;

@@ -6,6 +6,7 @@ mod declared;
 mod export;
 mod facts;
 mod fragments;
+mod links;
 mod moves;
 mod newcomers;
 mod outages;

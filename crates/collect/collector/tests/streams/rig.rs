@@ -33,6 +33,8 @@ pub(crate) struct Rig {
     /// What any replica has found. If this rig `gives_kinships`, as a controller would, each gets them as it connects.
     kinships: Kinships,
     pub(crate) gives_kinships: bool,
+    /// What its questions break traffic down by.
+    pub(crate) by: By,
     net: Net,
     sockets: [MemorySocket; 2],
     /// The replicas, and then the collectors.
@@ -124,6 +126,7 @@ impl Rig {
             comparison: Comparison::default(),
             kinships: Kinships::new(),
             gives_kinships: false,
+            by: By::Subnet,
             net,
             sockets,
             nodes,
@@ -280,7 +283,7 @@ impl Rig {
     }
 
     async fn ask(&mut self, replica: &str, request: fn(Epoch, Question) -> Request, epoch: Epoch) -> Reply {
-        let rows = Breakdown { by: By::Subnet, protocol: None, scope: Scope::All, limit: 1 };
+        let rows = Breakdown { by: self.by, protocol: None, scope: Scope::All, limit: 1 };
         let request = request(epoch, Question::rows(rows));
         assert!(self.net.send(replica, &Message::Query(Query { id: 0, request })));
         self.run(self.now() + 5000).await.expect("the replica answers")

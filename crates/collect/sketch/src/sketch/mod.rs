@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::reader::Reader;
 pub use self::writer::Writer;
+use crate::LinkCounts;
 use crate::address::{Address, V6};
 use crate::units::Units;
 
@@ -56,6 +57,8 @@ pub struct Sketch {
     counters: u32,
     hosts: u32,
     families: [Bytes; 2],
+    #[serde(default)]
+    links: Option<Box<LinkCounts>>,
     checksum: u64,
 }
 
@@ -107,9 +110,35 @@ impl Default for Sketch {
 }
 
 impl Sketch {
-    /// The bytes of its entries.
+    pub(crate) fn with_only(epochs: Range<Epoch>, plan: u64, links: LinkCounts) -> Self {
+        Writer::default().finish(epochs, plan).with_links(Some(links.into()))
+    }
+
+    fn with_links(mut self, links: Option<Box<LinkCounts>>) -> Self {
+        if links.is_some() {
+            self.links = links;
+            self.checksum = self.hash();
+        }
+        self
+    }
+
+    pub fn links(&self) -> Option<&LinkCounts> {
+        self.links.as_deref()
+    }
+
+    /// The sum of its counts for links. They are no part of its total.
+    pub fn of_links(&self) -> Count {
+        self.links().map_or(Count::ZERO, |links| links.total)
+    }
+
+    /// Both sums together, by which a replica tells that it has every sketch of a window.
+    pub fn carried(&self) -> Count {
+        self.total + self.of_links()
+    }
+
+    /// The bytes of its entries and its links.
     pub fn size(&self) -> usize {
-        self.families.iter().map(Bytes::len).sum()
+        self.families.iter().map(Bytes::len).sum::<usize>() + self.links().map_or(0, LinkCounts::size)
     }
 
     /// The number of its entries, if it is sound.
@@ -125,8 +154,9 @@ impl Sketch {
     fn hash(&self) -> u64 {
         let Self { epochs, plan, total, floor, layout, counters, hosts, .. } = self;
         let head = postcard::to_stdvec(&(epochs, plan, total, floor, layout, counters, hosts));
+        let links = self.links().map(|it| postcard::to_stdvec(it).expect("a vector has room"));
         let parts = [&head.expect("a vector has room")[..], &self.families[0], &self.families[1]];
-        parts.iter().fold(0, |hash, part| xxh3_64_with_seed(part, hash))
+        parts.into_iter().chain(links.as_deref()).fold(0, |hash, part| xxh3_64_with_seed(part, hash))
     }
 
     /// Calls `each` with the entries in turn.

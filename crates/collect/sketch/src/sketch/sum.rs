@@ -11,6 +11,7 @@ use floodwall_model::Count;
 use foldhash::fast::RandomState;
 
 use super::{Key, Layout, Reader, SEVERAL_PLANS, Sketch, Writer};
+use crate::LinkCounts;
 use crate::address::{Address, V6};
 use crate::by_class::ByClass;
 use crate::units::Units;
@@ -24,14 +25,18 @@ impl Sketch {
         let total: Count = parts.iter().map(|part| part.total).sum();
         let is_saturated = total.packets.max(total.bytes) == u64::MAX;
         let units = Units::common(
-            filled.clone().map(|part| if is_saturated { Units::ONE } else { part.layout.units }),
+            filled
+                .clone()
+                .filter(|part| part.counters + part.hosts > 0)
+                .map(|part| if is_saturated { Units::ONE } else { part.layout.units }),
         );
         let Some(first) = filled.next() else { return Self::default() };
         let plan = if filled.all(|part| part.plan == first.plan) { first.plan } else { SEVERAL_PLANS };
         let mut writer = Writer::new(Layout { units, has_exact_floors: true });
         add_up::<u32>(parts, &mut writer);
         add_up::<V6>(parts, &mut writer);
-        writer.finish(first.epochs.clone(), plan)
+        let links = LinkCounts::sum(parts.iter().filter_map(|part| part.links()));
+        writer.finish(first.epochs.clone(), plan).with_links(links.map(Box::new))
     }
 }
 

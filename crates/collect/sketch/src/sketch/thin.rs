@@ -67,7 +67,7 @@ impl Sketch {
                 }
             }
         });
-        let kept = writer.finish(self.epochs.clone(), self.plan);
+        let kept = writer.finish(self.epochs.clone(), self.plan).with_links(self.links.clone());
         counters.iter().for_each(|(target, (floor, lines))| writer.push_any(*target, Some(*floor), lines));
         Self::sum(&[&kept, &writer.finish(self.epochs.clone(), self.plan)])
     }

@@ -130,7 +130,18 @@ impl Writer {
         let families = self.families.each_ref().map(|bytes| Bytes::copy_from_slice(bytes));
         let Self { has_exact_floors, total, floor, counters, hosts, .. } = *self;
         let layout = Layout { units: self.divider.units, has_exact_floors };
-        let sketch = Sketch { epochs, plan, total, floor, layout, counters, hosts, families, checksum: 0 };
+        let sketch = Sketch {
+            epochs,
+            plan,
+            total,
+            floor,
+            layout,
+            counters,
+            hosts,
+            families,
+            links: None,
+            checksum: 0,
+        };
         self.families.iter_mut().for_each(Vec::clear);
         (self.subnets, self.total, self.floor, self.counters, self.hosts) = Default::default();
         Sketch { checksum: sketch.hash(), ..sketch }

@@ -125,9 +125,12 @@ impl<'a> Search<'a> {
     fn breakdown(self, breakdown: &Breakdown) -> (Vec<(Key, Bounds)>, Bounds) {
         let Breakdown { by, protocol, scope, .. } = breakdown;
         let (summary, classes) = (self.summary, classes_of(*protocol));
+        if breakdown.is_of_links() {
+            return summary.links.find(breakdown);
+        }
         let all = summary.cells.iter().map(|cell| (cell, cell.subnet));
         let parts: Vec<_> = match scope {
-            Scope::All | Scope::Customer(_) => all.filter(|part| self.takes(part)).collect(),
+            Scope::All | Scope::Customer(_) | Scope::Link(_) => all.filter(|part| self.takes(part)).collect(),
             Scope::Network(target) | Scope::Part(_, target) => self.overlapping(target.trunc()).collect(),
         };
         let parts = || parts.iter().copied();
@@ -143,7 +146,7 @@ impl<'a> Search<'a> {
                 let hosts = sums(listed.map(|host| (host, 0))).into_iter();
                 hosts.map(|(host, _)| (Key::Host(host), self.bounds(host.into(), classes))).collect()
             }
-            By::Protocol => {
+            By::Protocol | By::Interface => {
                 let wanted =
                     Protocol::ALL.into_iter().filter(|each| protocol.is_none_or(|only| only == *each));
                 wanted.map(|each| (Key::Protocol(each), sum_of(parts(), each.classes()))).collect()
@@ -216,7 +219,7 @@ pub(super) fn shortened(
             let narrow = prefixes.filter(|(prefix, subnet)| prefix.prefix_len() > subnet.prefix_len());
             narrow.map(|(_, subnet)| subnet).collect()
         }
-        (By::Protocol | By::Customer | By::Subnet, _) | (_, None) => return rows,
+        (By::Protocol | By::Interface | By::Customer | By::Subnet, _) | (_, None) => return rows,
         (By::Prefix | By::Host, Some(_)) => Vec::new(),
     };
     let is_shared = |key: &Key| match (key, plan) {

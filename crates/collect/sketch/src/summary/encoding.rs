@@ -1,7 +1,8 @@
 //! A summary's encoding on disk.
 //!
 //! It is the format's version and a header in postcard, then the cells one after another (see [`stored`]). A summary
-//! that has lasting rows is of the next version, and has them between the two.
+//! that has lasting rows is of the next version, and has them between the two. One that has links is of the version
+//! after that, and has both there.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -15,10 +16,11 @@ use super::{Cell, Summary, stored};
 
 const VERSION: u8 = 2;
 const WITH_LASTING_ROWS: u8 = 3;
+const WITH_LINKS: u8 = 4;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MalformedSummary {
-    #[error("a summary has format {0}, and this release reads formats {VERSION} and {WITH_LASTING_ROWS}")]
+    #[error("a summary has format {0}, and this release reads formats {VERSION} to {WITH_LINKS}")]
     Version(u8),
     #[error("a summary cannot be decoded: {0}")]
     Encoding(#[from] postcard::Error),
@@ -51,6 +53,7 @@ pub(super) fn encode(summary: &Summary) -> Bytes {
     let (plan, total, floor) = (summary.plan, summary.total, Count::ZERO);
     let header = Header { plan, total, floor, customers };
     let mut bytes = match summary.lasting_rows.as_slice() {
+        rows if summary.links.size() > 0 => postcard::to_stdvec(&(WITH_LINKS, header, rows, &summary.links)),
         [] => postcard::to_stdvec(&(VERSION, header)),
         rows => postcard::to_stdvec(&(WITH_LASTING_ROWS, header, rows)),
     }
@@ -61,13 +64,16 @@ pub(super) fn encode(summary: &Summary) -> Bytes {
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Summary, MalformedSummary> {
     let (version, bytes) = postcard::take_from_bytes::<u8>(bytes)?;
-    if ![VERSION, WITH_LASTING_ROWS].contains(&version) {
+    if !(VERSION..=WITH_LINKS).contains(&version) {
         return Err(MalformedSummary::Version(version));
     }
     let (header, mut bytes) = postcard::take_from_bytes::<Header<'_>>(bytes)?;
-    let mut lasting_rows = Vec::new();
-    if version == WITH_LASTING_ROWS {
+    let (mut lasting_rows, mut links) = Default::default();
+    if version >= WITH_LASTING_ROWS {
         (lasting_rows, bytes) = postcard::take_from_bytes(bytes)?;
+    }
+    if version >= WITH_LINKS {
+        (links, bytes) = postcard::take_from_bytes(bytes)?;
     }
     let customers: Vec<Arc<str>> = header.customers.into_iter().map(Arc::from).collect();
     let (mut cells, customer) = (Vec::new(), |number: usize| customers.get(number).cloned());
@@ -85,7 +91,7 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Summary, MalformedSummary> {
     if total != header.total || !cells.iter().all(sound) || !cells.is_sorted_by_key(|cell| cell.subnet) {
         return Err(MalformedSummary::Inconsistent);
     }
-    Ok(Summary { plan: header.plan, lasting_rows, total, cells })
+    Ok(Summary { plan: header.plan, lasting_rows, total, cells, links })
 }
 
 #[cfg(test)]

@@ -16,8 +16,9 @@ use ipnet::IpNet;
 pub use cell::{Cell, Line};
 pub use encoding::MalformedSummary;
 pub use question::{Answer, Bounds, Breakdown, By, Findings, Key, Question, Scope};
+pub(crate) use question::{heaviest, sums};
 
-use crate::{Entry, Sketch};
+use crate::{Entry, LinkCounts, Sketch};
 
 /// Exact counts for every subnet, and bounds for every host.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -29,6 +30,8 @@ pub struct Summary {
     total: Count,
     /// In order of `Cell::key`.
     cells: Vec<Cell>,
+    /// Of the routers that have had any traffic on theirs. Only a minute has them here.
+    links: LinkCounts,
 }
 
 impl Summary {
@@ -92,6 +95,14 @@ impl Summary {
             self.lasting_rows = nested.filter(|row| others.iter().all(|plan| has(plan, *row))).collect();
         }
         self
+    }
+
+    pub fn with_links(self, links: LinkCounts) -> Self {
+        Self { links, ..self }
+    }
+
+    pub fn links(&self) -> &LinkCounts {
+        &self.links
     }
 
     /// Adds the summary of other seconds.

@@ -19,7 +19,7 @@ pub(crate) fn find(window: &Sketch, question: &Question, plan: &Plan) -> Option<
     }
     let row_of = |entry: &Entry| plan.customers.row_around(entry.target);
     let rows = match by {
-        By::Host => return None,
+        By::Host | By::Interface => return None,
         By::Subnet => sums_by(window, *protocol, |entry| Some(subnet_of(entry.target.addr())), Key::Network)?,
         By::Prefix => sums_by(window, *protocol, |entry| row_of(entry).map(|row| row.prefix), Key::Network)?,
         By::Customer => {

@@ -7,7 +7,7 @@ use std::net::IpAddr;
 use std::ops::Add;
 use std::sync::Arc;
 
-use floodwall_model::{Class, Count, Protocol, subnet_of};
+use floodwall_model::{Class, Count, LinkId, Protocol, subnet_of};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,8 @@ pub enum By {
     Subnet,
     Host,
     Protocol,
+    /// Links, with all that enters by them, whoever it goes to.
+    Interface,
 }
 
 /// The traffic that a breakdown covers.
@@ -32,6 +34,7 @@ pub enum Scope {
     Network(IpNet),
     /// One customer's part of a network.
     Part(String, IpNet),
+    Link(LinkId),
 }
 
 impl Scope {
@@ -45,7 +48,8 @@ impl Scope {
 
     /// Whether it holds any of a customer's traffic to a target.
     pub fn overlaps(&self, customer: &str, target: IpNet) -> bool {
-        self.customer().is_none_or(|name| name == customer)
+        !matches!(self, Self::Link(_))
+            && self.customer().is_none_or(|name| name == customer)
             && self.network().is_none_or(|network| network.contains(&target) || target.contains(&network))
     }
 }
@@ -58,6 +62,13 @@ pub struct Breakdown {
     pub scope: Scope,
     /// The most rows to give.
     pub limit: usize,
+}
+
+impl Breakdown {
+    /// Links are counted apart from addresses, so such a breakdown can only be by interface or by protocol.
+    pub fn is_of_links(&self) -> bool {
+        self.by == By::Interface || matches!(self.scope, Scope::Link(_))
+    }
 }
 
 /// What is asked of one window or minute. The default asks only for its status and total.
@@ -107,6 +118,7 @@ pub enum Key {
     Network(IpNet),
     Host(IpAddr),
     Protocol(Protocol),
+    Link(LinkId),
 }
 
 impl Key {
@@ -123,6 +135,7 @@ impl fmt::Display for Key {
             Self::Network(network) => network.fmt(f),
             Self::Host(address) => address.fmt(f),
             Self::Protocol(protocol) => protocol.fmt(f),
+            Self::Link(link) => link.fmt(f),
         }
     }
 }
@@ -195,12 +208,14 @@ pub struct Answer {
     pub counts: Vec<Option<Bounds>>,
     /// For each target, the upper end of each class that it may have received.
     pub classes: Vec<Vec<(Class, Count)>>,
+    /// A link's count has no bound but its own, so it may be shown with any doubt.
+    is_of_links: bool,
 }
 
 impl Answer {
     /// Whether one of its figures is within 0.1% of the total of the truth. Nothing else may be shown.
     pub fn keeps_bound(&self, bounds: &Bounds) -> bool {
-        bounds.doubt.within(allowed(self.total))
+        self.is_of_links || bounds.doubt.within(allowed(self.total))
     }
 
     /// The hosts or subnets that one shard has a row for, and of which another may hold a part in no row of its own.
@@ -257,6 +272,7 @@ impl Answer {
             covered: in_scope(parts.iter().map(|part| part.covered).sum()),
             counts: counts.collect(),
             classes: classes.collect(),
+            is_of_links: breakdown.is_some_and(Breakdown::is_of_links),
         }
     }
 }
@@ -266,7 +282,7 @@ fn allowed(total: Count) -> Count {
 }
 
 /// Each key's sum, in order of key.
-pub(super) fn sums<K: Ord, V: Add<Output = V> + Copy>(each: impl Iterator<Item = (K, V)>) -> Vec<(K, V)> {
+pub(crate) fn sums<K: Ord, V: Add<Output = V> + Copy>(each: impl Iterator<Item = (K, V)>) -> Vec<(K, V)> {
     let add_neighbours = |rows: &mut Vec<(K, V)>| {
         rows.dedup_by(|later, earlier| {
             let same = later.0 == earlier.0;
@@ -285,7 +301,7 @@ pub(super) fn sums<K: Ord, V: Add<Output = V> + Copy>(each: impl Iterator<Item =
 }
 
 /// The first `limit` rows that have traffic, the most packets first. Rows with as many keep their order.
-pub(super) fn heaviest(rows: Vec<(Key, Bounds)>, limit: usize) -> Vec<(Key, Bounds)> {
+pub(crate) fn heaviest(rows: Vec<(Key, Bounds)>, limit: usize) -> Vec<(Key, Bounds)> {
     let with_traffic = rows.iter().enumerate().filter(|(_, (_, bounds))| bounds.upper != Count::ZERO);
     let mut order: Vec<_> =
         with_traffic.map(|(at, (_, bounds))| (Reverse(bounds.upper.packets), at)).collect();

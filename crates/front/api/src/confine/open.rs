@@ -18,7 +18,7 @@ const USAGE: &str =
     "network note summary seconds minutes saved_minutes partial_minutes last_minute mean peak percentile_95";
 const ROWS: &str = "rows more matching network customer prefix limits built_in rate_limit_bps alert_only filter hold_s \
     divert divert_above blackhole blackhole_above shard";
-const RULE: &str = "id target customer direction top_sources incident mitigation protocols signatures matches protocol src \
+const RULE: &str = "id target customer kind direction top_sources incident mitigation protocols signatures matches protocol src \
     src_port dst_port length tcp_flags set clear fragment matches_text collateral separable expires_at revision \
     rate_limit_bps state simulated lifted origin dropped_by level crossed crossed_limit measured measured_load \
     detected_at acknowledged_at installed_at ended_at suppressed_until";

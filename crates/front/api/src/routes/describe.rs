@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
-use floodwall_model::{Epoch, Plan};
+use floodwall_model::{Epoch, LinkId, Plan};
 use floodwall_wire::draw::Draw;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,8 @@ pub(super) struct DescribeQuery {
     target: Option<String>,
     /// Only this customer's traffic.
     customer: Option<String>,
+    /// In place of those, what goes to customers by this link, by its key or its name.
+    link: Option<String>,
     /// `now`, which is the last ten seconds and the default, or `10m`.
     #[param(inline)]
     over: Option<Over>,
@@ -57,8 +59,8 @@ pub struct Portrait {
     pub complete: bool,
 }
 
-/// A network, a customer and some seconds.
-type Subject = (Option<IpNet>, Option<String>, u16);
+/// A network, a customer, a link and some seconds.
+type Subject = (Option<IpNet>, Option<String>, Option<LinkId>, u16);
 
 /// Those who ask the same at about the same time share an answer, and only a few are worked out at once.
 pub(crate) struct Portraits(Cache<Subject, Result<Portrait, Error>>);
@@ -75,16 +77,20 @@ impl Default for Portraits {
 pub(super) async fn describe(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
-    Query(DescribeQuery { target, customer, over }): Query<DescribeQuery>,
+    Query(DescribeQuery { target, customer, link, over }): Query<DescribeQuery>,
 ) -> Result<Json<Portrait>, Error> {
     let plan = api.plan()?;
     let (network, customer) = resolve(target, customer, &plan)?;
+    if link.is_some() && (network.is_some() || customer.is_some()) {
+        return Err(Error::Invalid("give `link` without `target` or `customer`".into()));
+    }
+    let link = link.map(|name| super::links::named(&name, &plan).map(|it| it.id)).transpose()?;
     let asked = if over == Some(Over::TenMinutes) { 600 } else { 10 };
     let seconds = caller.tenant().map_or(asked, |it| own_seconds(&api, &it, network, &plan, asked));
     if seconds == 0 {
         return Ok(Json(Portrait { seconds: 0, makeup: Makeup::default(), complete: false }));
     }
-    let subject = (network, customer, seconds);
+    let subject = (network, customer, link, seconds);
     let load = |_| {
         let (api, plan, subject) = (api.clone(), plan.clone(), subject.clone());
         async move { (portray(api, plan, subject).await, SHARED_FOR) }
@@ -123,7 +129,7 @@ fn own_seconds(api: &Api, tenant: &Tenant, network: Option<IpNet>, plan: &Plan, 
 async fn portray(
     api: Api,
     plan: Arc<Plan>,
-    (network, customer, seconds): Subject,
+    (network, customer, link, seconds): Subject,
 ) -> Result<Portrait, Error> {
     let (customers, is_wanted) =
         (&plan.customers, |name: &str| customer.as_ref().is_none_or(|it| it == name));
@@ -142,7 +148,10 @@ async fn portray(
             "the customer file has no such row, so its traffic is not sampled".into(),
         ));
     }
-    let draw = Draw { networks, customer, seconds, ..Draw::default() };
+    let draw = match link.and_then(|id| plan.policy.exporters.link_finder()(id)) {
+        Some(link) => Draw::of_link(&link, Vec::new(), seconds),
+        None => Draw { networks, customer, seconds, ..Draw::default() },
+    };
     let drawing = api.attacks.portraits.draw(&plan, draw).await?;
     let (seconds, complete) = (drawing.seconds, drawing.is_whole);
     let description = offload(move || api.attacks.portraits.describe(drawing, &plan)).await;

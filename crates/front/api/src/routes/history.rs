@@ -53,6 +53,8 @@ pub(super) struct MinutesQuery {
     prefix: Option<String>,
     /// Only the traffic to this network, nested rows included unless `customer` is given. A customer's token always gets its own nested rows. A part of a row is widened to that row.
     within: Option<String>,
+    /// What enters by this link, by its key or its name.
+    link: Option<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -128,7 +130,11 @@ pub(super) async fn minutes(
         let why = format!("`step` must be a multiple of 60 that gives at most {MOST_POINTS} points");
         return Err(Error::Invalid(why));
     }
-    let subject = subject(&query, &plan)?;
+    let subject = match (&query.link, &query.customer, &query.prefix, &query.within) {
+        (None, ..) => subject(&query, &plan)?,
+        (Some(link), None, None, None) => Subject::Link(super::links::id_of(link, &api)?),
+        _ => return Err(Error::Invalid("give `link` without `customer`, `prefix` or `within`".into())),
+    };
     let network = if let Subject::Network(network) = subject { Some(network) } else { None };
     let rows = network.map_or(1, |network| plan.customers.inside(network).count().max(1) as i64);
     let network = match subject {
@@ -252,6 +258,9 @@ fn gap_note(subject: &Subject) -> &'static str {
     match subject {
         Subject::Customer(_) | Subject::Row { .. } => {
             "Some minutes hold no traffic under this name, and are gaps: it is not known to have been in the customer file. If the customer had another name then, look under that name or under its prefixes."
+        }
+        Subject::Link(_) => {
+            "Some minutes are gaps, because it was no link then, or no link of its router had any traffic."
         }
         _ => "Some minutes are gaps, because this network is not known to have been any customer's then.",
     }

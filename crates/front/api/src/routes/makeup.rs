@@ -36,6 +36,9 @@ pub struct Makeup {
     /// Each is a host, or a wider network if the traffic is scattered.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub destinations: Vec<Share>,
+    /// For a link, the ten that get the most bytes by it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub customers: Vec<Share>,
     /// What the lists rest on. Null if the flood has not been described, or that was not recorded.
     pub described: Option<Described>,
 }
@@ -104,6 +107,7 @@ impl Makeup {
             tcp_flags: list(Facet::TcpFlags),
             kinds: list(Facet::Kinds),
             destinations: list(Facet::Destinations),
+            customers: list(Facet::Customers),
             described: (samples > 0).then(|| Described {
                 at,
                 traffic: shown(total),
@@ -120,6 +124,7 @@ impl Makeup {
     /// The lists of which anything is known. Each ends with its `others` and its `unknown`, which have only a share.
     pub fn tables(&self) -> impl Iterator<Item = (Facet, Vec<Line<'_>>)> {
         let lists = [
+            (Facet::Customers, &self.customers),
             (Facet::Kinds, &self.kinds),
             (Facet::Destinations, &self.destinations),
             (Facet::Exporters, &self.exporters),

@@ -13,6 +13,7 @@ pub mod history;
 pub mod hits;
 pub mod incidents;
 pub mod limits;
+pub mod links;
 pub(crate) mod live;
 pub mod makeup;
 pub mod new_rule;
@@ -27,10 +28,11 @@ pub mod rules;
 pub mod summary;
 mod totals;
 pub mod traffic;
+pub mod warning;
 
 use axum::body::Bytes;
 use floodwall_config::parse_network;
-use floodwall_sketch::Scope;
+use floodwall_sketch::{By, Scope};
 use ipnet::IpNet;
 use serde::de::DeserializeOwned;
 use utoipa_axum::router::OpenApiRouter;
@@ -62,6 +64,8 @@ pub(crate) fn all() -> OpenApiRouter<Api> {
         .routes(routes!(history::minutes))
         .routes(routes!(traffic::peaks))
         .routes(routes!(describe::describe))
+        .routes(routes!(links::list))
+        .routes(routes!(links::relieve))
         .routes(routes!(rules::list, rules::block))
         .routes(routes!(rules::history))
         .routes(routes!(review::review, review::try_out))
@@ -103,6 +107,20 @@ fn scope(customer: Option<String>, within: Option<&str>) -> Result<Scope, Error>
         (Some(customer), None) => Ok(Scope::Customer(customer)),
         (None, Some(within)) => Ok(Scope::Network(network(within)?)),
         (Some(customer), Some(within)) => Ok(Scope::Part(customer, network(within)?)),
+    }
+}
+
+/// The scope of a breakdown, which may be of links. Those are counted apart from addresses.
+fn scope_for(api: &Api, by: By, link: Option<&str>, scope: Scope) -> Result<Scope, Error> {
+    match (link, by) {
+        (Some(_), _) | (_, By::Interface) if scope != Scope::All => {
+            Err(Error::Invalid("a link is counted whole, and not by customer or network".into()))
+        }
+        (None, _) => Ok(scope),
+        (Some(link), By::Interface | By::Protocol) => Ok(Scope::Link(links::id_of(link, api)?)),
+        (Some(_), _) => {
+            Err(Error::Invalid("a link is broken down by protocol; `describe` has its customers".into()))
+        }
     }
 }
 

@@ -64,7 +64,7 @@ impl NewRule {
         })
     }
 
-    fn measures(&self, privilege: Privilege) -> Result<Vec<Measure>, String> {
+    pub(super) fn measures(&self, privilege: Privilege) -> Result<Vec<Measure>, String> {
         let action = match (self.rate_limit_bps, self.drop) {
             (Some(_), true) => return Err("a block drops or has a rate limit, not both".into()),
             (Some(bps), false) => Some(Action::rate_limit(bps).map_err(|why| why.to_string())?),

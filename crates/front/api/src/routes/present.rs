@@ -94,6 +94,9 @@ impl Moment {
     }
 
     pub(crate) fn ended(&self, rule: &floodwall_rules::Rule, controller: &Handle) -> Rule {
+        if rule.warning.is_some() {
+            return Rule::recorded(rule);
+        }
         Rule {
             still_dropped: controller.peek(|ledger| self.still_dropped(rule, ledger)),
             ..Rule::recorded(rule)

@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 
 use super::makeup::Makeup;
 pub use super::totals::Totals;
+use super::warning::{Kind, Warning};
 use crate::schema;
 
 /// A block rule, or an alert: a flood that is reported and not blocked.
@@ -24,6 +25,12 @@ pub struct Rule {
     pub target: IpNet,
     /// Empty for an alert on a subnet that no row owns.
     pub customer: String,
+    /// What an alert is for. A rule has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kind: Option<Kind>,
+    /// The figures of an alert that is for no flood.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<Warning>,
     /// `outbound` for an alert on what the target sends.
     #[serde(default)]
     pub direction: Direction,
@@ -255,7 +262,9 @@ impl Rule {
                 let each = orders.map(|it| words(&it.by, it.comment.as_deref().unwrap_or_default()));
                 (Source::Operator, Some(each.chain([words(by, comment)]).unique().join("; ")))
             }
-            Origin::Alert(why) => (Source::Alert, Some(why.to_string())),
+            Origin::Alert(why) => {
+                (Source::Alert, Some(rule.warning.as_ref().map_or_else(|| why.to_string(), |it| it.words())))
+            }
         };
         let state = match (&rule.ending, origin, rule.installed_at) {
             (Some(_), ..) => Stage::Ended,
@@ -271,6 +280,8 @@ impl Rule {
             id: rule.id().clone(),
             target: rule.target(),
             customer: rule.customer.clone(),
+            kind: Kind::of(rule),
+            warning: rule.warning.as_deref().map(Warning::from),
             direction: if rule.is_outbound() { Direction::Outbound } else { Direction::Inbound },
             top_sources: rule
                 .top_sources()

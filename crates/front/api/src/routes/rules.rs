@@ -15,6 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::new_rule::NewRule;
 use super::present::Moment;
 use super::rule::{Rule, Story};
+use super::warning::Kind;
 use super::{attacks, json, most, network};
 use crate::{Api, Error};
 
@@ -142,18 +143,42 @@ pub(super) async fn show_alerts(api: &Api, alerts: &[Arc<floodwall_rules::Rule>]
     shown
 }
 
-/// The floods that are going on and not blocked.
-#[utoipa::path(get, path = "/alerts", tag = "rules", params(Filters), responses((status = OK, body = Alerts)))]
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct AlertFilters {
+    /// These three are as for rules.
+    customer: Option<String>,
+    within: Option<String>,
+    limit: Option<usize>,
+    /// Only these kinds, with commas between.
+    kind: Option<String>,
+}
+
+/// The floods that are going on and not blocked, and then the warnings of trouble that is under every limit.
+#[utoipa::path(get, path = "/alerts", tag = "rules", params(AlertFilters), responses((status = OK, body = Alerts)))]
 pub(super) async fn alerts(
     State(api): State<Api>,
-    Query(filters): Query<Filters>,
+    Query(AlertFilters { customer, within, limit, kind }): Query<AlertFilters>,
 ) -> Result<Json<Alerts>, Error> {
-    let is_wanted = filters.wanted()?;
+    let filters = Filters { customer, within, limit };
+    let (is_wanted, most) = (filters.wanted()?, most(limit.or(Some(0))));
+    let kinds =
+        kind.map(|list| list.split(',').map(Kind::named).collect::<Result<Vec<_>, _>>()).transpose()?;
     api.controller.read(|_, _| ()).await?;
-    let mut alerts: Vec<_> = api.controller.peek(|ledger| ledger.unanswered_alerts().cloned().collect());
-    alerts.retain(|alert| is_wanted(alert));
-    alerts.truncate(most(filters.limit.or(Some(0))));
-    Ok(Json(Alerts { alerts: show_alerts(&api, &alerts).await }))
+    let (mut floods, warnings): (Vec<_>, _) = api
+        .controller
+        .peek(|ledger| (ledger.unanswered_alerts().cloned().collect(), ledger.warnings().clone()));
+    let is_wanted = |alert: &floodwall_rules::Rule| {
+        is_wanted(alert)
+            && kinds.as_ref().is_none_or(|kinds| Kind::of(alert).is_some_and(|it| kinds.contains(&it)))
+    };
+    floods.retain(|alert| is_wanted(alert));
+    floods.truncate(most);
+    let mut alerts = show_alerts(&api, &floods).await;
+    alerts.extend(
+        warnings.all().filter(|it| is_wanted(it)).take(most - floods.len()).map(|it| Rule::recorded(it)),
+    );
+    Ok(Json(Alerts { alerts }))
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -189,6 +214,7 @@ async fn story(api: &Api, id: &str) -> Result<Option<Story>, Error> {
             ledger
                 .alerts()
                 .chain(ledger.sightings())
+                .chain(ledger.warnings().get(id))
                 .chain(ledger.history())
                 .find(|rule| **rule.id() == *id)
                 .cloned()
@@ -197,6 +223,9 @@ async fn story(api: &Api, id: &str) -> Result<Option<Story>, Error> {
         return Ok(None);
     };
     let mut story = Story::recorded(&record);
+    if record.warning.is_some() {
+        return Ok(Some(story));
+    }
     if let Some(view) = view {
         story.rule = moment.rule(&view, &api.attacks);
         story.edges =
@@ -223,7 +252,9 @@ async fn story(api: &Api, id: &str) -> Result<Option<Story>, Error> {
     responses((status = OK, body = Story)))]
 pub(super) async fn show(State(api): State<Api>, Path(id): Path<String>) -> Result<Json<Story>, Error> {
     let in_ledger = match story(&api, &id).await? {
-        Some(story) if story.rule.ended_at.is_none() => return Ok(Json(story)),
+        Some(story) if story.rule.ended_at.is_none() || story.rule.warning.is_some() => {
+            return Ok(Json(story));
+        }
         story => story,
     };
     let story = match (in_ledger, attacks::find(&api, &id, &Default::default(), Default::default()).await) {
@@ -329,7 +360,7 @@ pub(super) async fn unsuppress(
     Ok(Json(Suppression { target, until: api.controller.now() }))
 }
 
-async fn command(api: &Api, deed: Deed, command: Command) -> Result<Json<Rule>, Error> {
+pub(super) async fn command(api: &Api, deed: Deed, command: Command) -> Result<Json<Rule>, Error> {
     let rule = api.controller.command_as(deed, command).await?;
     let rule =
         rule.ok_or_else(|| Error::Unavailable("the leader did not say what became of the rule".into()))?;
@@ -338,7 +369,7 @@ async fn command(api: &Api, deed: Deed, command: Command) -> Result<Json<Rule>, 
 }
 
 /// The audit log goes by the token, and notes any other name beside the comment.
-fn deed(actor: &Actor, action: &str, subject: String, by: &str, comment: &str) -> Deed {
+pub(super) fn deed(actor: &Actor, action: &str, subject: String, by: &str, comment: &str) -> Deed {
     let comment = if by == actor.name { comment.into() } else { format!("{comment} ({by})").trim().into() };
     Deed { comment, ..Deed::new(actor, action, subject) }
 }

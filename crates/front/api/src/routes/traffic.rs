@@ -14,7 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::access::Caller;
 use super::plans::owned;
-use super::{json, most, network, scope};
+use super::{json, most, network, scope, scope_for};
 use crate::traffic::{Breakdown, Period, Report, Series};
 use crate::{Api, Error, schema};
 
@@ -26,7 +26,7 @@ const MOST_ROWS_A_POINT: usize = 100;
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Filters {
-    /// `customer` (the default), `prefix`, `subnet`, `host` or `protocol`.
+    /// `customer` (the default), `prefix`, `subnet`, `host`, `protocol` or `interface`.
     #[param(value_type = Option<String>)]
     by: Option<By>,
     /// Only this protocol's traffic: `tcp`, `udp`, `icmp`, `gre`, `esp` or `other`.
@@ -36,19 +36,17 @@ pub(super) struct Filters {
     customer: Option<String>,
     /// Only the traffic to this network or address.
     within: Option<String>,
+    /// Only what enters by this link, by its key or its name. `by` is then `protocol` by default.
+    link: Option<String>,
     /// The most rows: 100 by default, and 0 for all.
     limit: Option<usize>,
 }
 
 impl Filters {
-    fn breakdown(self) -> Result<Breakdown, Error> {
-        let scope = scope(self.customer, self.within.as_deref())?;
-        Ok(Breakdown {
-            by: self.by.unwrap_or(By::Customer),
-            protocol: self.protocol,
-            scope,
-            limit: most(self.limit),
-        })
+    fn breakdown(self, api: &Api) -> Result<Breakdown, Error> {
+        let by = self.by.unwrap_or(if self.link.is_some() { By::Protocol } else { By::Customer });
+        let scope = scope_for(api, by, self.link.as_deref(), scope(self.customer, self.within.as_deref())?)?;
+        Ok(Breakdown { by, protocol: self.protocol, scope, limit: most(self.limit) })
     }
 }
 
@@ -60,13 +58,15 @@ pub(super) async fn window(
     Path(epoch): Path<String>,
     Query(filters): Query<Filters>,
 ) -> Result<Json<Report>, Error> {
-    let breakdown = filters.breakdown()?;
+    let breakdown = filters.breakdown(&api)?;
     let scope = breakdown.scope.clone();
     let view = match named_window(&api, &epoch)? {
         Some(epoch) => api.traffic.ask(Period::Window(epoch), &Question::rows(breakdown)).await?,
         None => api.traffic.latest_rows(breakdown).await?,
     };
-    Ok(Json(with_uncounted(&api, &scope, Report::of_rows(view, api.traffic.now()))))
+    let mut report = with_uncounted(&api, &scope, Report::of_rows(view, api.traffic.now()));
+    api.traffic.name_links(&mut report.rows, report.epoch..report.epoch + 1);
+    Ok(Json(report))
 }
 
 fn with_uncounted(api: &Api, scope: &Scope, window: Report) -> Report {
@@ -86,9 +86,10 @@ pub(super) async fn minute(
     if epoch % 60 != 0 {
         return Err(Error::Invalid(format!("a minute starts at a multiple of 60, which {epoch} is not")));
     }
-    let breakdown = filters.breakdown()?;
+    let breakdown = filters.breakdown(&api)?;
     let subjects = match breakdown.scope.clone() {
         Scope::All => vec![],
+        Scope::Link(link) => vec![Subject::Link(link)],
         Scope::Customer(name) => vec![Subject::Customer(name)],
         Scope::Network(network) => vec![Subject::Network(network)],
         Scope::Part(name, network) => vec![Subject::Customer(name), Subject::Network(network)],
@@ -98,9 +99,11 @@ pub(super) async fn minute(
         return Err(Error::NotFound("the name was another customer's then".into()));
     }
     let mut report = Report::of_rows(view, api.traffic.now());
+    api.traffic.name_links(&mut report.rows, epoch..epoch + 60);
     for subject in subjects {
+        let what = if matches!(subject, Subject::Link(_)) { "a link" } else { "in the customer file" };
         if report.covered == Some(Count::ZERO) && owned::is_uncounted(&api, subject, epoch).await? {
-            report.uncounted = Some("It is not known to have been in the customer file then.".into());
+            report.uncounted = Some(format!("It is not known to have been {what} then."));
         }
     }
     Ok(Json(report))
@@ -179,6 +182,7 @@ pub(super) struct SecondsQuery {
     protocol: Option<Protocol>,
     customer: Option<String>,
     within: Option<String>,
+    link: Option<String>,
     /// The most rows in each point: 10 by default, and up to 100.
     limit: Option<usize>,
 }
@@ -190,10 +194,16 @@ pub(super) async fn seconds(
     State(api): State<Api>,
     Query(query): Query<SecondsQuery>,
 ) -> Result<Json<Series>, Error> {
-    let SecondsQuery { from, to, by, protocol, customer, within, limit } = query;
-    let filters =
-        Filters { by: by.or(Some(By::Protocol)), protocol, customer, within, limit: limit.or(Some(10)) };
-    let breakdown = filters.breakdown()?;
+    let SecondsQuery { from, to, by, protocol, customer, within, link, limit } = query;
+    let filters = Filters {
+        by: by.or(Some(By::Protocol)),
+        protocol,
+        customer,
+        within,
+        link,
+        limit: limit.or(Some(10)),
+    };
+    let breakdown = filters.breakdown(&api)?;
     if breakdown.limit > MOST_ROWS_A_POINT {
         return Err(Error::Invalid(format!("a series' limit is from 1 to {MOST_ROWS_A_POINT}")));
     }

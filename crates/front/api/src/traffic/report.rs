@@ -14,14 +14,21 @@ use crate::Error;
 const STALE_AFTER_MS: i64 = 5000;
 
 /// One key's traffic. Counts are upper ends, within 0.1% of the total.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Row {
     pub key: String,
     pub records: u64,
     pub packets: u64,
     pub bytes: u64,
-    /// False if the counts may include traffic of the key's neighbours, as a light address's do.
+    /// False if the counts may include traffic of the key's neighbours, as a light address's do. So may a link's, if some of its router's
+    /// records name no interface.
     pub exact: bool,
+    /// For a link, its router's name and its own.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
+    /// For a link, the part of its speed that these counts take with their framing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub load: Option<f64>,
 }
 
 impl Row {
@@ -32,7 +39,7 @@ impl Row {
 
 impl From<(String, Count)> for Row {
     fn from((key, Count { records, packets, bytes }): (String, Count)) -> Self {
-        Self { key, records, packets, bytes, exact: true }
+        Self { key, records, packets, bytes, exact: true, label: None, load: None }
     }
 }
 

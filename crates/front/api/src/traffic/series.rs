@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{Count, Epoch, Missing};
+use floodwall_model::{Count, Epoch, LinkId, Missing};
 use floodwall_sketch::{Question, Scope};
 use floodwall_wire::query::Status;
 use futures_util::{StreamExt, stream};
@@ -72,6 +72,9 @@ impl Traffic {
         let customers = &plans.at(epoch).customers;
         match scope {
             Scope::All => None,
+            Scope::Link(link) => {
+                plans.at(epoch).policy.exporters.link_finder()(*link).is_none().then_some("It is no link.")
+            }
             Scope::Customer(name) => (!customers.has_customer(name)).then_some("There is no such customer."),
             Scope::Part(name, network) => {
                 let mut rows = customers.row_around(*network).into_iter().chain(customers.inside(*network));
@@ -90,7 +93,25 @@ impl Traffic {
             Some(view) if view.answer.covered.upper == Count::ZERO && uncounted().is_some() => {
                 Point::gap(epoch, uncounted())
             }
-            Some(view) => Point::of(view),
+            Some(view) => {
+                let mut point = Point::of(view);
+                self.name_links(point.rows.as_deref_mut().unwrap_or_default(), epoch..epoch + 1);
+                point
+            }
+        }
+    }
+
+    /// Gives the rows that are links their labels and loads over some seconds, by the oldest plan that is kept since then.
+    pub(crate) fn name_links(&self, rows: &mut [Row], seconds: std::ops::Range<Epoch>) {
+        if rows.first().is_none_or(|it| it.key.parse::<LinkId>().is_err()) {
+            return;
+        }
+        let plans = self.reader.replicas.aggregators.0.plans_or_files();
+        let find = plans.at(seconds.start).policy.exporters.link_finder();
+        for row in rows {
+            let Some(link) = row.key.parse().ok().and_then(&find) else { continue };
+            let load = link.load(row.count().volume()) / (seconds.end - seconds.start) as f64;
+            (row.label, row.load) = (Some(link.label()), Some((1000.0 * load).round() / 1000.0));
         }
     }
 

@@ -12,6 +12,7 @@ import { swatch } from "./parts.js";
  * @property {Layer[]} layers
  * @property {boolean} [overlaid] each layer stands on zero, not on the one before
  * @property {Rate | null} [limit]
+ * @property {string} [limitName]
  * @property {number} [pinned] the epoch to mark
  * @property {Mark[]} [marks] the attacks to mark
  * @property {Volume | null} [percentile] the 95th, to draw as a line
@@ -246,7 +247,7 @@ class Chart {
     const { scale, symbol } = UNITS[this.#unit];
     /** @type {[string, number | null | undefined, CanvasTextAlign][]} */
     const lines = [
-      ["limit", limit, "left"],
+      [this.#picture.limitName ?? "limit", limit, "left"],
       ["95th percentile", percentile && percentile[this.#unit] * scale, "right"],
     ];
     for (const [label, value, textAlign] of lines) {

@@ -6,6 +6,7 @@ import { bar, empty, mainPanel, table } from "./parts.js";
 
 /** @type {[Facet, string][]} */
 const KINDS = [
+  ["customers", "Customer"],
   ["kinds", "Kind of traffic"],
   ["destinations", "Destination"],
 ];

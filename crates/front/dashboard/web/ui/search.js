@@ -3,6 +3,7 @@
 import { call, describe } from "../api.js";
 import { byId, h, patch } from "../dom.js";
 import { target } from "../format.js";
+import { live } from "../live.js";
 import { link } from "../route.js";
 import { empty } from "./parts.js";
 
@@ -50,21 +51,24 @@ async function find(text) {
   const { rows, more, network } = /** @type {Prefixes} */ (
     await call("GET", "customers", { q: text, limit: 100 })
   );
-  if (rows.length === 0) return empty("No customer has such a name or address.");
+  /** @type {{ links: Link[] }} */
+  const { links } = live.customer ? { links: [] } : await call("GET", "links", { q: text, limit: SHOWN });
+  if (rows.length + links.length === 0) return empty("No customer has such a name or address.");
   /** @param {Query} query @param {string} name @param {string} note */
   const result = (query, name, note) =>
     h("a", { href: link("", query) }, h("span", null, name), h("span.muted", null, note));
   const names = [...new Set(rows.map((row) => row.customer))].filter((name) =>
     name.toLowerCase().includes(text.toLowerCase()),
   );
-  const note = network && `${target(network).includes("/") ? "network" : "address"} of ${rows[0].customer}`;
-  const isHeld = network && Number(rows[0].prefix.split("/")[1]) <= Number(network.split("/")[1]);
+  const note = network && `${target(network).includes("/") ? "network" : "address"} of ${rows[0]?.customer}`;
+  const isHeld = network && Number(rows[0]?.prefix.split("/")[1]) <= Number(network.split("/")[1]);
   const results = [
-    ...(network
+    ...(network && rows.length > 0
       ? [result({ within: target(network) }, target(network), isHeld ? `${note}` : "network")]
       : []),
     ...names.map((customer) => result({ customer }, customer, "customer")),
     ...rows.map((row) => result({ within: target(row.prefix) }, row.prefix, row.customer)),
+    ...links.map(({ key, label }) => result({ link: key }, label, "link")),
   ];
   return [results.slice(0, SHOWN), (more || results.length > SHOWN) && empty("There are more. Keep typing.")];
 }

@@ -22,11 +22,13 @@ import {
   total,
 } from "../ui/rules.js";
 import { incidentsPanel, unheardNotices } from "../ui/summary.js";
+import { warningsOf, warningsTable } from "../ui/warnings.js";
 
 /** @type {[string, string][]} */
 const TABS = [
   ["", "Current"],
   ["alerts", "Not blocked"],
+  ["warnings", "Warnings"],
   ["manual", "By hand"],
   ["suppressed", "Suppressed"],
   ["past", "Past"],
@@ -61,6 +63,7 @@ export function attacksView({ customer, within, q = "", ...query }) {
   const period = { customer, from: search.from, to: search.to };
   /** @type {Answer<Incidents>} */
   const incidents = new Answer(() => call("GET", "incidents", period), PAST_LIFE_MS);
+  const warnings = warningsOf({ customer, within });
   const isOfRecords = ["past", "incidents"].includes(show);
   const [title, actions, figures, content] = [
     slot(".trail"),
@@ -112,6 +115,7 @@ export function attacksView({ customer, within, q = "", ...query }) {
     figures.draw(headline(tally));
     if (show === "past") content.draw(pastPanel(tabs, past, !!search.before));
     else if (show === "incidents") content.draw(incidentsPanel(tabs, incidents));
+    else if (show === "warnings") content.draw(warningsPanel(tabs, warnings));
     else if (show === "suppressed") content.draw(suppressionsPanel(tabs, page));
     else content.draw(currentPanel(tabs, page, order));
   }
@@ -121,7 +125,7 @@ export function attacksView({ customer, within, q = "", ...query }) {
     null,
     title.element,
     isOfRecords && [timeBox("from", "From", search.from), timeBox("to", "To", search.to)],
-    show !== "incidents" && filter,
+    !["incidents", "warnings"].includes(show) && filter,
     actions.element,
   );
   return {
@@ -290,4 +294,14 @@ function suppressionsPanel(tabs, page) {
   );
   const more = cutShort(page.suppressions.length, page.matching_suppressions, "Filter to find any other.");
   return mainPanel(tabs, "An operator withdrew their rules, so floods on these only alert.", content, more);
+}
+
+/** @param {Child} tabs @param {ReturnType<typeof warningsOf>} answer */
+function warningsPanel(tabs, answer) {
+  const alerts = answer.value?.alerts;
+  return mainPanel(
+    tabs,
+    null,
+    alerts?.length ? warningsTable(alerts) : empty(alerts ? "None." : answer.error),
+  );
 }

@@ -13,7 +13,7 @@ export function describeView(query) {
   const [scope, over] = [new Scope(query), query.over === "10m" ? "10m" : "now"];
   /** @type {Answer<Makeup & { seconds: number, complete: boolean }>} */
   const answer = new Answer(
-    () => call("GET", "describe", { target: scope.within, customer: scope.customer, over }),
+    () => call("GET", "describe", { target: scope.within, customer: scope.customer, link: scope.link, over }),
     over === "now" ? 3000 : 15_000,
   );
   const [heading, figures, notice] = [slot(".heading"), slot(".figures"), slot(".notice.warn")];

@@ -9,6 +9,7 @@ import { Scope } from "../scope.js";
 import { PROTOCOLS, Palette, explain, isLacking, mayGrow, rest, trend } from "../series.js";
 import { PUSHED_ROWS, RANGES, ROWS, Source } from "../source.js";
 import { chartPair } from "../ui/chart.js";
+import { linkPanel } from "../ui/link.js";
 import {
   bar,
   chip,
@@ -25,6 +26,7 @@ import {
   table,
 } from "../ui/parts.js";
 import { dropping, load, matched, offered, ruleLink, ruleState } from "../ui/rules.js";
+import { warningsOf, warningsTable } from "../ui/warnings.js";
 
 /** @import { Layer } from "../series.js" */
 /** @import { Moment } from "../source.js" */
@@ -36,6 +38,7 @@ const NOUNS = {
   subnet: "Subnet",
   host: "Address",
   protocol: "Protocol",
+  interface: "Link",
 };
 const TONES = /** @type {const} */ ({ complete: "good", open: "plain", partial: "warn" });
 const TOTAL = "Customer's total";
@@ -51,6 +54,11 @@ export function trafficView(query) {
   const palette = new Palette(by === "protocol" || !source.isLive ? PROTOCOLS : undefined);
   /** @type {Answer<Explanation>} */
   const verdict = new Answer(() => call("GET", `explain/${encodeURIComponent(`${scope.within}`)}`), 2000);
+  const warnings = warningsOf({
+    customer: scope.customer,
+    within: scope.within ?? scope.link?.split("#")[0],
+  });
+  const drawLink = scope.link ? linkPanel(scope) : undefined;
   const notice = slot(".notice.warn");
   const [heading, figures, rows, side] = [slot(".heading"), slot(".figures"), slot(".stack"), slot(".stack")];
   /** @param {number} from @param {number} to */
@@ -69,11 +77,12 @@ export function trafficView(query) {
       span,
       layers: hasOthers && showsRest ? [...layers, others] : layers,
       pinned: source.at,
+      limitName: scope.link && "speed",
       marks: source.marks(),
       percentile: source.history()?.summary?.percentile_95,
     };
     const legend = [
-      layers.map((layer) => key(layer, source.isLive ? by : "protocol")),
+      layers.map((layer) => key(layer, source.isLive ? by : "protocol", moment)),
       hasOthers && restKey(others, showsRest),
       !!source.marks()?.length && h("span", null, swatch("var(--bad)"), "attack"),
       source.isLive && live.isFillingIn && h("span.muted", null, "loading earlier seconds…"),
@@ -100,11 +109,16 @@ export function trafficView(query) {
     );
     rows.draw(
       rowsPanel(source, by, moment, palette),
-      scope.level !== "carrier" &&
+      !["carrier", "link"].includes(scope.level) &&
         !(scope.customer && live.uncounted) &&
         ownerPanel(scope, scope.level === "host" && !live.customer ? verdict.value : undefined),
     );
-    side.draw(by !== "protocol" && protocolsPanel(source, moment, protocol), attacksPanel(scope));
+    const alerts = warnings.value?.alerts.filter((it) => !scope.link || it.warning.link === scope.link) ?? [];
+    side.draw(
+      alerts.length > 0 && h("section.panel", null, h(".body", null, warningsTable(alerts))),
+      !["protocol", "interface"].includes(by) && protocolsPanel(source, moment, protocol),
+      drawLink?.() ?? attacksPanel(scope),
+    );
   }
 
   return {
@@ -136,18 +150,20 @@ function nestedNote({ nested }) {
 
 /** A link to another scope, over the same time and protocol. @param {Query} scope */
 function move(scope) {
-  return changed({ customer: null, within: null, by: null, ...scope });
+  return changed({ customer: null, within: null, link: null, by: null, ...scope });
 }
 
 /** @param {string} key @param {string} by */
 function drill(key, by) {
   if (by === "protocol") return changed({ protocol: key });
+  if (by === "interface") return move({ link: key });
   return move(by === "customer" ? { customer: key } : { within: target(key) });
 }
 
-/** @param {Layer} layer @param {string} by */
-function key({ label, color }, by) {
-  return h("a.subtle", { href: drill(label, by), title: label }, swatch(color), label);
+/** @param {Layer} layer @param {string} by @param {Moment} moment */
+function key({ label, color }, by, { point }) {
+  const name = point?.rows?.find((row) => row.key === label)?.label ?? label;
+  return h("a.subtle", { href: drill(label, by), title: label }, swatch(color), name);
 }
 
 /** @param {Layer} layer @param {boolean} isShown */
@@ -302,7 +318,7 @@ function rowsPanel(source, by, moment, palette) {
       "a",
       { href: drill(row.key, by), title: row.key },
       isCharted && swatch(palette.color(row.key)),
-      row.key,
+      row.label ?? row.key,
     ),
     surgeMark(row),
   ];
@@ -317,10 +333,16 @@ function rowsPanel(source, by, moment, palette) {
         (row) => (row.packets ? `${whole(Math.round(row.bytes / row.packets))} B` : UNKNOWN),
         "num",
       ],
-      ["Share", (row) => share(row, total, point?.exact !== false), "num"],
+      by === "interface"
+        ? ["Of speed", (row) => fullness(row, mayBeLow(source, moment)), "num"]
+        : ["Share", (row) => share(row, total, point?.exact !== false), "num"],
       [
         "",
-        (row) => bar(row.packets / (rows[0].packets || 1), isCharted ? palette.color(row.key) : undefined),
+        (row) =>
+          bar(
+            row.load ?? row.packets / (rows[0].packets || 1),
+            isCharted ? palette.color(row.key) : undefined,
+          ),
         "meter",
       ],
     ],
@@ -336,7 +358,9 @@ function rowsPanel(source, by, moment, palette) {
       ? "No address here is heavy enough to be listed. Search for one to see its count."
       : point?.status === "open"
         ? "The routers have yet to export any traffic for this second."
-        : "No traffic was counted.";
+        : by === "interface"
+          ? "No link has had traffic. An interface is a link if its router's entry gives it a speed."
+          : "No traffic was counted.";
   return mainPanel(
     choice(
       "by",
@@ -355,6 +379,11 @@ function rowsPanel(source, by, moment, palette) {
       ? [content, more, empty("Dropped traffic is counted here only if the routers export it.")]
       : empty(point ? nothing : error || "No data yet."),
   );
+}
+
+/** @param {Row} row @param {boolean} mayBeLow */
+function fullness({ load, exact }, mayBeLow) {
+  return load === undefined ? UNKNOWN : bounded(percent(load), mayBeLow, exact === false);
 }
 
 /** A share of a total that is only an upper end, or of another second, is unknown. @param {Row} row @param {number} total @param {boolean} isTotalExact */

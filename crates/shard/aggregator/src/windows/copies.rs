@@ -137,7 +137,10 @@ impl Windows {
 
 fn lacks_nothing_of(copy: &Window, own: &Window) -> bool {
     let had = |window: &Window, stream| {
-        window.contributions.get(stream).map_or(Count::ZERO, |held| held.merged + held.left_out)
+        window
+            .contributions
+            .get(stream)
+            .map_or(Count::ZERO, |held| held.merged + held.of_links + held.left_out)
     };
     own.contributions.keys().all(|stream| had(own, stream).within(had(copy, stream)))
 }

@@ -97,7 +97,7 @@ impl Windows {
             }
             for held in window.contributions.values_mut() {
                 held.strayed |= has_strays(&self.routes, *epoch, held);
-                (held.merged, held.plans) = (Count::ZERO, None);
+                (held.merged, held.of_links, held.plans) = (Count::ZERO, Count::ZERO, None);
             }
             (window.counts, window.total) = (Counts::default(), Count::ZERO);
             window.touch(now);

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use floodwall_fingerprint::thin;
-use floodwall_model::{Customers, Portion, Time, touching};
+use floodwall_model::{Customers, Portion, Time, Volume, touching};
 use floodwall_wire::alarm::{PERIOD_MS, SLICE_MS, Sampled};
-use floodwall_wire::draw::{Draw, Drawn, Specimen};
+use floodwall_wire::draw::{Draw, Drawn, RowDraw, Specimen};
 use floodwall_wire::dual::Source;
 
 use super::Forwarder;
@@ -18,6 +18,8 @@ use crate::slice_of;
 
 /// Of more specimens than this, ever fewer are looked at.
 const MOST_HELD: usize = 16_384;
+/// One that is held takes as much work as reading so many.
+const HELD_COSTS: usize = 8;
 
 /// A fair part of the specimens that a question is about.
 struct Sifter<'a> {
@@ -34,9 +36,10 @@ struct Sifter<'a> {
 impl Sifter<'_> {
     #[inline]
     fn offer(&mut self, portion: Portion, host: IpAddr, source: Source) {
-        let Draw { networks, customer, .. } = self.draw;
+        let Draw { networks, customer, link, .. } = self.draw;
         let owner = || self.customers.owner(host).map(|row| &self.customers.row(row).customer);
         if self.random.f32() >= self.share
+            || link.as_ref().is_some_and(|(_, index)| portion.shape.headers().interface != Some(*index))
             || (!networks.is_empty() && touching(networks, host.into()).is_empty())
             || (customer.is_some() && owner() != customer.as_ref())
         {
@@ -46,6 +49,9 @@ impl Sifter<'_> {
             Some(None) => return,
             known => known.copied().flatten(),
         };
+        if link.as_ref().is_some_and(|(addresses, _)| exporter.is_none_or(|it| !addresses.contains(&it))) {
+            return;
+        }
         self.held.push(Specimen { portion, host, exporter });
         if self.held.len() == MOST_HELD {
             self.held.retain(|_| self.random.bool());
@@ -60,18 +66,31 @@ impl Sifter<'_> {
         kept.read(&is_read, times, |_| true, |it| self.offer(it.portion, { it.host }.into(), it.source))
     }
 
-    fn finish(self, heard_ms: i64) -> Drawn {
+    fn finish(mut self, heard_ms: i64) -> Drawn {
         let (mut specimens, per_second) = (self.held, 1000.0 / heard_ms.max(1) as f32);
         specimens
             .iter_mut()
             .for_each(|it| it.portion = it.portion.drawn(self.share.recip()).times(per_second));
+        let rows = self.draw.by_row.iter().flat_map(|selectors| {
+            let is_hit = |it: &&Specimen| {
+                selectors.is_empty()
+                    || selectors.iter().any(|selector| it.portion.shape.headers().seem_hit_by(selector))
+            };
+            specimens.iter().filter(is_hit)
+        });
+        let rows = RowDraw::sums(rows.filter_map(|it| {
+            let ([packets, bytes], mut halves) =
+                (it.portion.amounts.map(|it| it.round() as u64), [(Volume::ZERO, 0); 2]);
+            halves[usize::from(self.random.bool())] = (Volume { packets, bytes }, 1);
+            Some(RowDraw { row: self.customers.row_around(it.host.into())?.prefix, halves })
+        }));
         thin(&mut specimens, self.draw.most.into(), |it| &mut it.portion);
-        Drawn { heard_ms: heard_ms as u32, specimens }
+        Drawn { heard_ms: heard_ms as u32, specimens, rows }
     }
 }
 
 impl Forwarder {
-    /// The answer, and how many specimens were read for it. `None` if the question's plan is not here. `exporters` names each
+    /// The answer, and its work in specimens read. `None` if the question's plan is not here. `exporters` names each
     /// source's router.
     pub fn draw(
         &self,
@@ -80,7 +99,12 @@ impl Forwarder {
         now: Time,
     ) -> Option<(Drawn, usize)> {
         let counted = exporters.map(|(source, exporter)| (source, Some(exporter)));
-        let sources = counted.chain(self.spares.sources.iter().map(|source| (*source, None))).collect();
+        let sources: BTreeMap<_, _> =
+            counted.chain(self.spares.sources.iter().map(|source| (*source, None))).collect();
+        let hears = |addresses: &[IpAddr]| sources.values().flatten().any(|it| addresses.contains(it));
+        if draw.link.as_ref().is_some_and(|(addresses, _)| !hears(addresses)) {
+            return Some((Drawn::default(), 0));
+        }
         let mut sifter = Sifter {
             draw,
             customers: &self.plans.version(draw.plan)?.customers,
@@ -101,6 +125,7 @@ impl Forwarder {
             let read = sifter.offer_recent(&self.v4.specimens, times);
             (reach * SLICE_MS, read + sifter.offer_recent(&self.v6.specimens, times))
         };
-        Some((sifter.finish(heard_ms), read))
+        let work = read + HELD_COSTS * sifter.held.len();
+        Some((sifter.finish(heard_ms), work))
     }
 }

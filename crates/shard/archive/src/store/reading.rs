@@ -118,6 +118,16 @@ fn indexed_point(
     subject: &Subject,
 ) -> Result<Option<Point>, Error> {
     let point = head_in(transaction, start)?;
+    if let Subject::Link(link) = subject {
+        let mut entry = |link| {
+            let (pages, keys) =
+                (transaction.open_table(PAGES)?, index::keys_of(&Subject::Link(link)).ok_or(Error::Damaged)?);
+            let found = reader.sum(start, pages_from(&pages, start, keys.start())?, &keys, None)?;
+            Ok::<_, Error>(found.and_then(|(counts, entry)| entry.map(|_| counts)))
+        };
+        let (by_protocol, precision) = of_link(entry(*link)?, entry(link.unknown())?);
+        return Ok(Some(Point { by_protocol, precision, ..point }));
+    }
     let Some(keys) = index::keys_of(subject) else { return Ok(Some(point)) };
     let network = if let Subject::Network(network) = subject { Some(*network) } else { None };
     let sum = reader.sum(
@@ -133,6 +143,15 @@ fn indexed_point(
     }))
 }
 
+/// From its own counts if it has any, and those of its router's records that name no interface.
+fn of_link(own: Option<ByProtocol>, unknown: Option<ByProtocol>) -> (ByProtocol, Precision) {
+    match (own, unknown) {
+        (None, _) => (ByProtocol::default(), Precision::Unknown),
+        (Some(own), None) => (own, Precision::Exact),
+        (Some(own), Some(unknown)) => (add(own, unknown), Precision::UpperBound),
+    }
+}
+
 fn point_of(epoch: Epoch, minute: &Minute, subject: &Subject) -> Result<Point, Error> {
     let (summary, mut precision) = (minute.summary()?, Precision::Exact);
     let of_rows = |is_part: &dyn Fn(&str, _) -> bool| {
@@ -144,6 +163,12 @@ fn point_of(epoch: Epoch, minute: &Minute, subject: &Subject) -> Result<Point, E
         Subject::Customer(name) => of_rows(&|customer, _| customer == name),
         Subject::Row { customer: name, prefix: row } => {
             of_rows(&|customer, prefix| customer == name && prefix == *row)
+        }
+        Subject::Link(link) => {
+            let entry = |link| summary.links().iter().find(|it| it.0 == link).map(|it| it.1);
+            let counts;
+            (counts, precision) = of_link(entry(*link), entry(link.unknown()));
+            counts
         }
         Subject::Network(network) => {
             let targets = Protocol::ALL.map(|protocol| (*network, Some(protocol))).into();

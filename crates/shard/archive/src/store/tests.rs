@@ -1,6 +1,6 @@
 //! Series from the index, and from minutes whose index is old or damaged.
 
-use floodwall_model::{Action, Class, Instant, Limits, Row, Time};
+use floodwall_model::{Action, Class, Instant, Limits, LinkId, Row, Time};
 use floodwall_sketch::{Cell, Line, Snapshot, Summary};
 use floodwall_wire::query::{Backing, Precision, Standing, Subject};
 use ipnet::IpNet;
@@ -23,7 +23,10 @@ fn value(start: Epoch, rows: &Rows) -> Bytes {
         cell.floor = count.map(|amount| amount / 100);
         cell
     };
-    let summary = Summary::new(1, rows.iter().map(cell).collect());
+    value_of(start, Summary::new(1, rows.iter().map(cell).collect()))
+}
+
+fn value_of(start: Epoch, summary: Summary) -> Bytes {
     let (total, counts) = (summary.total(), Snapshot::default());
     let standing = Standing {
         precision_ms: None,
@@ -74,6 +77,43 @@ fn packets(store: &Store, subject: &Subject, start: Epoch) -> (u64, bool) {
     let mut is_suspect = false;
     let points = store.series(subject, &[start], &mut |_| is_suspect = true).unwrap();
     (points[0].by_protocol[1].packets, is_suspect)
+}
+
+#[test]
+fn a_links_minute_is_exact_or_marked_and_unknown_if_it_was_not_counted() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, _) = Store::open(Database::create(folder.path().join("minutes")).unwrap().into()).unwrap();
+    let link = |router: u8, index| LinkId { router: [10, 0, 0, router].into(), index };
+    let udp = |packets| {
+        [
+            Count::ZERO,
+            Count { records: 1, packets, bytes: 1 },
+            Count::ZERO,
+            Count::ZERO,
+            Count::ZERO,
+            Count::ZERO,
+        ]
+    };
+    let first = (1..200).map(|index| (link(1, index), udp(index.into())));
+    let links =
+        first.chain([(link(1, 300), Default::default()), (link(2, 0), udp(5)), (link(2, 1), udp(70))]);
+    let summary = Summary::default().with_links(links.collect());
+    for start in [0, 60] {
+        store.save(start, &value_of(start, summary.clone()), &plan(1)).unwrap();
+    }
+    make_old(&store, 0);
+    for (link, expected) in [
+        (link(1, 130), (130, Precision::Exact)),
+        (link(1, 300), (0, Precision::Exact)),
+        (link(1, 301), (0, Precision::Unknown)),
+        (link(2, 1), (75, Precision::UpperBound)),
+    ] {
+        let points = store.series(&Subject::Link(link), &[0, 60], &mut |_| ()).unwrap();
+        assert_eq!(
+            Vec::from_iter(points.iter().map(|it| (it.by_protocol[1].packets, it.precision))),
+            [expected; 2]
+        );
+    }
 }
 
 fn many_rows() -> Rows {

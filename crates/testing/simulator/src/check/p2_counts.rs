@@ -262,7 +262,7 @@ pub(super) fn wrong_count(
             By::Subnet => subnet_of(*host).to_string(),
             By::Prefix => row.prefix.to_string(),
             By::Customer => row.customer.clone(),
-            By::Protocol => continue,
+            By::Protocol | By::Interface => continue,
         };
         *rows.entry(key).or_default() += *truth;
     }

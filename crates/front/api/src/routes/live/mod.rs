@@ -120,6 +120,8 @@ pub(super) struct LiveQuery {
     customer: Option<String>,
     /// For `traffic`, `protocols` and `rules`: only this network's or address's.
     within: Option<String>,
+    /// For `traffic` and `protocols`: only what enters by this link.
+    link: Option<String>,
     /// For `rules`: part of a customer's name or of a target.
     q: Option<String>,
     /// For `rules`: `alerts` or `manual`.
@@ -138,14 +140,17 @@ pub(super) struct LiveQuery {
 }
 
 impl LiveQuery {
-    fn topic(&self, name: &str, caller: &Caller) -> Result<Topic, Error> {
+    fn topic(&self, name: &str, api: &Api, caller: &Caller) -> Result<Topic, Error> {
         let scope = scope(self.customer.clone(), self.within.as_deref())?;
-        let breakdown = |by, protocol| Breakdown { by, protocol, scope: scope.clone(), limit: ROWS };
+        let breakdown = |by, protocol| {
+            let scope = super::scope_for(api, by, self.link.as_deref(), scope.clone())?;
+            Ok::<_, Error>(Breakdown { by, protocol, scope, limit: ROWS })
+        };
         Ok(match name {
             "pulse" => Topic::Pulse(caller.tenant()),
             "health" => Topic::Health,
-            "traffic" => Topic::Traffic(breakdown(self.by.unwrap_or(By::Customer), self.protocol)),
-            "protocols" => Topic::Protocols(breakdown(By::Protocol, None)),
+            "traffic" => Topic::Traffic(breakdown(self.by.unwrap_or(By::Customer), self.protocol)?),
+            "protocols" => Topic::Protocols(breakdown(By::Protocol, None)?),
             "rules" => Topic::Rules(Selection {
                 scope,
                 tenant: caller.tenant(),
@@ -171,7 +176,7 @@ pub(super) async fn watch(
     Extension(caller): Extension<Caller>,
     Query(query): Query<LiveQuery>,
 ) -> Result<Response, Error> {
-    let topics = query.topics.split(',').map(|name| query.topic(name, &caller));
+    let topics = query.topics.split(',').map(|name| query.topic(name, &api, &caller));
     let topics = topics.collect::<Result<BTreeSet<_>, _>>()?;
     let table = if caller.customer.is_some() { &api.live.customers_feeds } else { &api.live.feeds };
     let subscribe = || {

@@ -148,11 +148,14 @@ fn subjects(plan: &Plan) -> BTreeMap<String, Settings> {
         subjects.extend(list.iter().map(|net| (format!("{key} {net}"), Settings::new())));
     }
     let mut rest = settings(json!(policy));
-    rest.retain(|name, _| !["never_block", "trusted", "exporters", "unlisted"].contains(&name.as_str()));
+    rest.retain(|name, _| {
+        !["never_block", "trusted", "exporters", "unlisted", "link_alert"].contains(&name.as_str())
+    });
     let unlisted = policy.unlisted.iter().flat_map(|it| [("unlisted_pps", it.pps), ("unlisted_bps", it.bps)]);
     rest.extend(
         unlisted.filter(|(_, it)| *it != rate::UNLIMITED).map(|(name, it)| (name.into(), rate::format(it))),
     );
+    rest.extend(policy.link_alert.map(|share| ("link_alert".into(), share.to_string())));
     subjects.insert("policy".into(), rest);
     for router in &policy.exporters.routers {
         subjects.insert(format!("router {}", router.address), settings(json!(router)));

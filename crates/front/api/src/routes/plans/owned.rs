@@ -21,6 +21,13 @@ pub(in crate::routes) async fn uncounted(
     subject: Subject,
     minutes: &BTreeMap<Epoch, SavedMinute>,
 ) -> Result<Vec<Epoch>, Error> {
+    if matches!(subject, Subject::Link(_)) {
+        return Ok(minutes
+            .iter()
+            .filter(|it| it.1.precision == Precision::Unknown)
+            .map(|it| *it.0)
+            .collect());
+    }
     let (idle, busy): (Vec<_>, _) =
         minutes.keys().partition(|epoch| minutes[*epoch].by_protocol == [Count::ZERO; 6]);
     if idle.is_empty() || subject == Subject::Carrier {
@@ -105,7 +112,7 @@ fn holds(plan: &Plan, subject: &Subject) -> bool {
 /// Whether a row counts some of the subject's traffic.
 fn is_part(subject: &Subject, customer: &str, prefix: IpNet) -> bool {
     match subject {
-        Subject::Carrier => true,
+        Subject::Carrier | Subject::Link(_) => true,
         Subject::Customer(name) => customer == name,
         Subject::Row { customer: name, prefix: row } => customer == name && prefix == *row,
         Subject::Network(network) => prefix.contains(network) || network.contains(&prefix),

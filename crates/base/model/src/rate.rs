@@ -2,7 +2,7 @@
 //!
 //! A misread limit blocks innocent traffic, so a number with two readings (`1,500M`) is refused.
 
-pub use floodwall_model::Unit;
+pub use crate::Unit;
 
 fn is_spelled(unit: Unit, word: &str) -> bool {
     let spellings: &[&str] = match unit {
@@ -30,7 +30,7 @@ pub fn scaled(amount: f64, unit: &str) -> String {
 }
 
 /// One second's traffic: `1.00 Mpps, 2.50 Gbps`.
-pub fn traffic(second: floodwall_model::Volume) -> String {
+pub fn traffic(second: crate::Volume) -> String {
     format!("{}, {}", scaled(second.packets as f64, "pps"), scaled(second.bytes as f64 * 8.0, "bps"))
 }
 
@@ -72,13 +72,13 @@ pub fn parse(text: &str, unit: Unit, decimal: char) -> Result<u64, String> {
 }
 
 /// Reads a whole number with no unit, such as `1,800` or `90.0`.
-pub(crate) fn whole_number(text: &str, decimal: char) -> Option<i64> {
+pub fn whole_number(text: &str, decimal: char) -> Option<i64> {
     let (whole, fraction) = split(text, decimal, false)?;
     ungroup(whole)?.parse().ok().filter(|_| fraction.bytes().all(|digit| digit == b'0'))
 }
 
 /// Whether a text ends in a rate such as `1.500 Mbps`, which only a known decimal mark can settle.
-pub(crate) fn needs_decimal_mark(text: &str) -> bool {
+pub fn needs_decimal_mark(text: &str) -> bool {
     let start = text.trim_end_matches(|c: char| !c.is_ascii_digit());
     let number =
         start.rsplit(|c: char| !c.is_ascii_digit() && c != '.' && c != ',').next().unwrap_or_default();

@@ -1,0 +1,160 @@
+//! Counts a sample under its host, and under its link if it came in by one.
+//!
+//! Links have a [`Sketcher`] of their own, in which each link's number stands for a host. So a record lies in the same seconds
+//! for both, however long its flow.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr};
+use std::ops::Range;
+
+use floodwall_model::{Class, Count, Epoch, LinkId, Plan, Plans, ShardId};
+use foldhash::HashMap;
+
+use crate::encoder::Encode;
+use crate::links::ByProtocol;
+use crate::log::Log;
+use crate::{Sample, Sketch, Sketcher};
+
+pub struct Sketchers {
+    hosts: Sketcher,
+    links: Sketcher<LinkEncoder>,
+    /// By each address of a router that has links, their numbers by SNMP index.
+    routers: HashMap<IpAddr, HashMap<u32, u32>>,
+    /// The digests of the routers' settings that those are from.
+    digests: BTreeSet<u64>,
+}
+
+impl Sketchers {
+    pub fn new(plans: Plans) -> Self {
+        let (hosts, links) = (Sketcher::new(plans.clone()), Sketcher::with_encoder(plans.clone()));
+        let mut new = Self { hosts, links, routers: HashMap::default(), digests: BTreeSet::new() };
+        new.set_plans(plans);
+        new
+    }
+
+    /// The links of all the plans are logged, and each window then keeps those of its own.
+    pub fn set_plans(&mut self, plans: Plans) {
+        let digest = |plan: &Plan| plan.policy.exporters.routers.digest();
+        let digests = BTreeSet::from_iter(plans.iter().map(|plan| digest(plan)));
+        if digests != self.digests {
+            self.routers.clear();
+            let mut unread = digests.clone();
+            for router in plans
+                .iter()
+                .filter(|it| unread.remove(&digest(it)))
+                .flat_map(|it| &it.policy.exporters.routers)
+            {
+                let unknown = router.links().take(1).map(|link| link.id.unknown());
+                let ids = unknown.chain(router.links().map(|link| link.id));
+                let numbers = Vec::from_iter(ids.map(|id| (id.index, self.links.encoder.number(id))));
+                for address in router.addresses().filter(|_| !numbers.is_empty()) {
+                    self.routers.entry(address).or_default().extend(numbers.iter().copied());
+                }
+            }
+            self.digests = digests;
+        }
+        self.hosts.set_plans(plans.clone());
+        self.links.set_plans(plans);
+    }
+
+    /// Counts some samples of one router.
+    #[inline]
+    pub fn add(&mut self, exporter: IpAddr, samples: &[Sample]) {
+        samples.iter().for_each(|sample| self.hosts.add(sample));
+        if !self.routers.is_empty() {
+            self.add_to_links(exporter, samples);
+        }
+    }
+
+    #[inline(never)]
+    fn add_to_links(&mut self, exporter: IpAddr, samples: &[Sample]) {
+        let Some(numbers) = self.routers.get(&exporter) else { return };
+        for sample in samples {
+            if let Some(number) = numbers.get(&sample.shape.headers().interface.unwrap_or(0)) {
+                self.links.add_under(Ipv4Addr::from_bits(*number).into(), sample);
+            }
+        }
+    }
+
+    /// See [`Sketcher::oldest_held`].
+    pub fn oldest_held(&self) -> Option<Epoch> {
+        self.hosts.oldest_held().into_iter().chain(self.links.oldest_held()).min()
+    }
+
+    /// See [`Sketcher::take`].
+    pub fn take(&mut self, ended: Epoch, closed: Epoch) -> impl Iterator<Item = (ShardId, Sketch)> + use<> {
+        self.hosts.take(ended, closed).into_iter().chain(self.links.take(ended, closed))
+    }
+
+    pub fn take_all(&mut self) -> impl Iterator<Item = (ShardId, Sketch)> + use<> {
+        self.hosts.take_all().into_iter().chain(self.links.take_all())
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct LinkEncoder {
+    /// A link keeps its number for good, since a long flow waits in the logs for up to an hour.
+    numbers: HashMap<LinkId, u32>,
+    /// By number, each with its place in `sums` if it has one.
+    links: Vec<(LinkId, Option<u32>)>,
+    sums: Vec<(u32, ByProtocol)>,
+    /// By number, the shard of each link that the last plan has. They come with what was read of that plan.
+    shards: (Option<(u64, ShardId)>, Vec<Option<ShardId>>),
+}
+
+impl LinkEncoder {
+    fn number(&mut self, id: LinkId) -> u32 {
+        *self.numbers.entry(id).or_insert_with(|| {
+            self.links.push((id, None));
+            self.shards.0 = None;
+            self.links.len() as u32 - 1
+        })
+    }
+
+    fn follow(&mut self, plan: &Plan) {
+        let read = Some((plan.policy.exporters.routers.digest(), plan.shards));
+        if self.shards.0 == read {
+            return;
+        }
+        self.shards = (read, vec![None; self.links.len()]);
+        for router in &plan.policy.exporters.routers {
+            let Some(unknown) = router.links().next().map(|link| link.id.unknown()) else { continue };
+            let shard = Some(unknown.shard(plan.shards));
+            let ids = router.links().map(|link| link.id).chain([unknown]);
+            ids.filter_map(|id| self.numbers.get(&id)).for_each(|it| self.shards.1[*it as usize] = shard);
+        }
+    }
+}
+
+impl Encode for LinkEncoder {
+    fn encode(
+        &mut self,
+        log: &mut Log,
+        (epochs, plan): (Range<Epoch>, &Plan),
+        _: (Count, fn(u64) -> u64),
+        out: &mut Vec<(ShardId, Sketch)>,
+    ) -> Count {
+        self.follow(plan);
+        for &(number, piece) in &log.v4 {
+            let place = *self.links[number as usize].1.get_or_insert_with(|| {
+                self.sums.push((number, ByProtocol::default()));
+                self.sums.len() as u32 - 1
+            });
+            self.sums[place as usize].1[Class::ALL[piece.class()].protocol() as usize] +=
+                piece.count(&log.large);
+        }
+        let mut order = Vec::new();
+        for (place, (number, _)) in self.sums.iter().enumerate() {
+            let (id, own_place) = &mut self.links[*number as usize];
+            order.extend(self.shards.1[*number as usize].map(|shard| (shard, *id, place)));
+            *own_place = None;
+        }
+        order.sort_unstable();
+        for own in order.chunk_by(|one, next| one.0 == next.0) {
+            let links = own.iter().map(|&(_, id, place)| (id, self.sums[place].1)).collect();
+            out.push((own[0].0, Sketch::with_only(epochs.clone(), plan.version, links)));
+        }
+        self.sums.clear();
+        Count::ZERO
+    }
+}

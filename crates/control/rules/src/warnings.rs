@@ -1,0 +1,138 @@
+//! The alerts for trouble that is under every limit.
+//!
+//! The leader finds them in the counts. None is a flood that was proved, so none has evidence, an attack's record or an
+//! incident, and none passes through the code that makes rules.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use floodwall_model::{ClassSet, Filter, LinkId, RuleId, Time, Unit, Volume};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::journal::Journal;
+use crate::{Change, Description, EndedBy, Ending, EventKind, Origin, Rule, Unblocked};
+
+/// The most such alerts at once.
+const MOST: usize = 50_000;
+
+/// What a warning is about. Each has at most one at a time.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Concern {
+    /// It is nearly full.
+    Link(LinkId),
+}
+
+impl Concern {
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Link(_) => "link",
+        }
+    }
+}
+
+/// The latest word on a concern.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Warning {
+    pub concern: Concern,
+    /// A link's label.
+    pub name: String,
+    /// When the traffic passed, and a second of it.
+    pub at: Time,
+    pub traffic: Volume,
+    pub unit: Unit,
+    /// The rate that was judged, and the speed that it was judged against.
+    pub measured: u64,
+    pub reference: u64,
+}
+
+impl Warning {
+    /// One line, with the operator's own names in it.
+    pub fn words(&self) -> String {
+        let [measured, reference] = [self.measured, self.reference]
+            .map(|it| floodwall_model::rate::scaled(it as f64, self.unit.name()));
+        let (name, percent) = (&self.name, 100.0 * self.measured as f64 / self.reference as f64);
+        match self.concern {
+            Concern::Link(_) => {
+                format!("{name} takes in {measured}, which is {percent:.0}% of its {reference}")
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WarningNews {
+    /// Raises an alert, or renews its figures.
+    Found(Box<Finding>),
+    Ended(RuleId, EndedBy),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finding {
+    pub warning: Warning,
+    /// For a link, its router's address and no name.
+    pub target: IpNet,
+    pub customer: String,
+    pub description: Option<Description>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Warnings {
+    alerts: BTreeMap<RuleId, Arc<Rule>>,
+    ids: BTreeMap<Concern, RuleId>,
+}
+
+impl Warnings {
+    pub fn all(&self) -> impl ExactSizeIterator<Item = &Arc<Rule>> {
+        self.alerts.values()
+    }
+
+    pub fn get(&self, id: &str) -> Option<&Arc<Rule>> {
+        self.alerts.get(id)
+    }
+
+    pub fn of(&self, concern: &Concern) -> Option<&Arc<Rule>> {
+        self.alerts.get(self.ids.get(concern)?)
+    }
+
+    /// `raised` is the number in the id of the latest alert of any kind.
+    pub(crate) fn apply(&mut self, all: &[WarningNews], at: Time, raised: &mut u64, journal: &mut Journal) {
+        for news in all {
+            let event = match news {
+                WarningNews::Found(finding) => self.find(finding, at, raised),
+                WarningNews::Ended(id, by) => self.end(id, by, at),
+            };
+            event.into_iter().for_each(|(kind, alert)| journal.record(kind, at, &alert));
+        }
+    }
+
+    /// New figures make no event, but a first description does.
+    fn find(&mut self, finding: &Finding, at: Time, raised: &mut u64) -> Option<(EventKind, Arc<Rule>)> {
+        let Finding { warning, target, customer, description } = finding.clone();
+        let is_new = !self.ids.contains_key(&warning.concern);
+        if is_new && self.alerts.len() < MOST {
+            *raised += 1;
+            let filter =
+                Filter { classes: ClassSet::NONE, ..Filter::dropping(format!("a{raised}").into(), target) };
+            let alert = Rule::new(filter, customer, Origin::Alert(Unblocked::Warning), at);
+            self.ids.insert(warning.concern.clone(), alert.id().clone());
+            self.alerts.insert(alert.id().clone(), alert.into());
+        }
+        let shared = self.alerts.get_mut(self.ids.get(&warning.concern)?)?;
+        let alert = Arc::make_mut(shared);
+        let is_first_description = alert.description.is_none() && description.is_some();
+        alert.peak = alert.peak.larger(warning.traffic);
+        alert.description = description.map(Arc::new).or(alert.description.take());
+        alert.warning = Some(warning.into());
+        let kind = if is_new { EventKind::Start } else { EventKind::Change };
+        (is_new || is_first_description).then(|| (kind, shared.clone()))
+    }
+
+    fn end(&mut self, id: &str, by: &EndedBy, at: Time) -> Option<(EventKind, Arc<Rule>)> {
+        let mut alert = Arc::unwrap_or_clone(self.alerts.remove(id)?);
+        self.ids.remove(&alert.warning.as_ref()?.concern);
+        alert.note(at, Change::Ended(by.clone()));
+        alert.ending = Some(Ending { at, by: by.clone(), version: 0 });
+        Some((EventKind::End, alert.into()))
+    }
+}
