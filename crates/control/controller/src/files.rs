@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use floodwall_config::{CONFIG_FILE, Config, SourceFile};
 use floodwall_model::Plan;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -77,6 +78,12 @@ impl PackedTexts {
 
     pub fn config(&self) -> String {
         unpack(&self.0[0])
+    }
+
+    /// `None` if an earlier release accepted them and this one does not.
+    pub(crate) fn plan(&self) -> Option<Plan> {
+        let [config, customers] = self.unpack().map(|text| SourceFile { path: CONFIG_FILE.into(), text });
+        Config::parse(config).ok()?.plan_with(&customers).ok()
     }
 
     /// Leaves out the configuration's blank lines, its line ends and its path to the customer file, which are each folder's own.

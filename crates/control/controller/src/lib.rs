@@ -52,7 +52,7 @@ pub use handle::{Error, Handle};
 pub use hearing::Unheard;
 pub use holding::{Holder, Holding};
 pub use peers::Peers;
-pub use plans::{Registry, Rejection, Reloaded, Revision};
+pub use plans::{Registry, Rejection, Reloaded, Revision, members_after};
 pub use shards::Shards;
 pub use tenure::Tenure;
 

@@ -51,6 +51,12 @@ impl Revision {
     pub(crate) fn has_files(&self, digest: u64) -> bool {
         self.texts.as_ref().map_or(self.digest, PackedTexts::digest) == digest
     }
+
+    /// Whether this program reads its texts as a plan with this meaning. It takes a while for large ones.
+    pub(crate) fn says(&self, meaning: u64) -> bool {
+        let plan = self.texts.as_ref().and_then(PackedTexts::plan);
+        plan.is_some_and(|plan| Draft::new(plan.into(), self.route).meaning == meaning)
+    }
 }
 
 /// The newest revision after a reload.
@@ -97,6 +103,16 @@ pub(crate) enum Found {
 
 /// The generation of each retired node's last key.
 pub(crate) type Retired = BTreeMap<NodeName, u32>;
+
+/// The members that a plan has once it follows another. Forced old files do not bring a revoked key back.
+pub fn members_after(before: &Plan, plan: &Plan) -> Vec<Member> {
+    let known = BTreeMap::from_iter(before.members.iter().map(|it| (&it.name, it.key_generation)));
+    let follow = |it: &Member| Member {
+        key_generation: generation::after(known.get(&it.name).copied().unwrap_or(0), it.key_generation),
+        ..it.clone()
+    };
+    plan.members.iter().map(follow).collect()
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Registry {
@@ -392,16 +408,9 @@ impl Registry {
 
     /// Adds a plan under the next number. Only the first needs no date, since nothing was counted before it.
     pub(crate) fn adopt(&mut self, mut plan: Plan, meaning: u64, cause: Cause, at: Time) {
-        // Forced old files do not bring a revoked key back.
-        let members = self.newest().into_iter().flat_map(|newest| &newest.members);
-        let generations: BTreeMap<_, _> =
-            members.map(|member| (&member.name, member.key_generation)).collect();
-        for member in &mut plan.members {
-            member.key_generation =
-                generation::after(generations.get(&member.name).copied().unwrap_or(0), member.key_generation);
-        }
         (plan.version, self.meaning) = (self.version() + 1, meaning);
         if let Some(before) = self.newest() {
+            plan.members = members_after(before, &plan);
             plan.inherit_places(before);
             self.waiting.push(Waiting::new(plan, cause, at));
         } else {

@@ -60,8 +60,9 @@ pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedText
     let compare = move || {
         let draft = registry.recognize(draft);
         // An inherited revision's name may have stood for older texts too, so it is no base for an edit of only the texts.
-        let is_doubtful =
-            registry.holds(draft.meaning) && registry.revision().is_some_and(|it| !it.has_files(it.digest));
+        // But texts from which this program cannot make the plan are of no use, and any that it can read are better.
+        let is_doubtful = registry.holds(draft.meaning)
+            && registry.revision().is_some_and(|it| !it.has_files(it.digest) && it.says(draft.meaning));
         let is_known = is_doubtful
             || base == Base::Digest(draft.digest)
             || registry.revisions().any(|past| past.digest == draft.digest)

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_config::{rate, settings_of};
-use floodwall_model::{Plan, Row};
+use floodwall_controller::members_after;
+use floodwall_model::{Member, Plan, Policy, Row};
 use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -57,7 +58,9 @@ type Settings = BTreeMap<String, String>;
 impl Differences {
     pub(in crate::routes) fn between(old: &Plan, new: &Plan, limit: usize) -> Self {
         let (mut all, limit) = (Self::default(), limit.min(MOST_LISTED));
-        for pair in subjects(old).into_iter().merge_join_by(subjects(new), |old, new| old.0.cmp(&new.0)) {
+        let (was, is) =
+            (subjects(&old.policy, &old.members), subjects(&new.policy, &members_after(old, new)));
+        for pair in was.into_iter().merge_join_by(is, |old, new| old.0.cmp(&new.0)) {
             all.note(pair, limit, |(subject, settings)| (subject, settings));
         }
         let (old, new) = (old.customers.rows().iter(), new.customers.rows());
@@ -128,7 +131,7 @@ fn describe(row: &Row) -> (String, Settings) {
 }
 
 /// Everything in a plan but its rows. Each entry of a list is a subject of its own.
-fn subjects(plan: &Plan) -> BTreeMap<String, Settings> {
+fn subjects(policy: &Policy, members: &[Member]) -> BTreeMap<String, Settings> {
     fn settings(object: Value) -> Settings {
         let Value::Object(fields) = object else { return Settings::new() };
         let text = |value: Value| value.as_str().map_or_else(|| value.to_string(), String::from);
@@ -138,7 +141,7 @@ fn subjects(plan: &Plan) -> BTreeMap<String, Settings> {
         set.map(|(name, value)| (name, text(value))).collect()
     }
 
-    let (policy, mut subjects) = (&plan.policy, BTreeMap::new());
+    let mut subjects = BTreeMap::new();
     let lists = [
         ("never_block", &*policy.never_block),
         ("trusted", &*policy.trusted),
@@ -160,7 +163,7 @@ fn subjects(plan: &Plan) -> BTreeMap<String, Settings> {
     for router in &policy.exporters.routers {
         subjects.insert(format!("router {}", router.address), settings(json!(router)));
     }
-    for it in &plan.members {
+    for it in members {
         let fields = json!({
             "role": it.role, "peer": it.peer, "http": it.http, "shard": it.shard, "key_generation": it.key_generation,
         });
