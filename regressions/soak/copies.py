@@ -21,9 +21,9 @@ import time
 import history_rig
 import load
 from history_rig import RATE, sleep_until
-from load import MARGIN, TICK
+from load import TICK
 from promises import tally
-from promises.record import LIMIT, group_of
+from promises.record import LIMIT, MARGIN, group_of
 
 CALM, SERVICE = 45, ("tcp", 50000, 443, 16, 500)
 # Varied records in a tick.

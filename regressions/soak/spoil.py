@@ -43,7 +43,8 @@ def stale_read(lines):
 
 
 def dead_token(lines):
-    [it for it in lines if it["op"] == "whoami" and it["code"] == 401][-1]["code"] = 200
+    for call in (it for it in lines if it["op"] == "whoami" and it["code"] == 401):
+        call["code"] = 200
 
 
 def false_filter(lines):
@@ -87,6 +88,20 @@ def no_filters(lines):
         look["filters"] = []
 
 
+def miscounted_incidents(lines: list[dict]) -> None:
+    for incident in (it for answer in answers(lines, "last-incidents") for it in answer["incidents"]):
+        incident["summary"]["attacks"] -= 1
+
+
+def no_routes(lines: list[dict]) -> None:
+    for it in lines:
+        it["destinations"] = []
+
+
+def stray_route(lines: list[dict]) -> None:
+    lines[-15]["destinations"].append("198.18.5.1/32")
+
+
 SPOILS = [(wrong_window, "clients-traffic", "a complete total is not the truth"),
           (unsaved_minute, "clients-traffic", "a saved minute is unsaved"), (lost_write, "clients-ledger", "an acknowledged write is lost"),
           (stale_read, "clients-ledger", "a read of tokens is old"), (dead_token, "clients-ledger", "expired token was taken"),
@@ -95,7 +110,9 @@ SPOILS = [(wrong_window, "clients-traffic", "a complete total is not the truth")
           (wrong_protocol, "clients-ledger", "the wrong protocols"),
           (doubled_partial_windows, "clients-traffic", "in a partial window: the total is above"),
           (emptied_partial_minutes, "clients-traffic", "in a partial minute: complete windows are left out"),
-          (no_filters, "edges", "after a fault: a lasting flood is not blocked"), (no_filters, "edges", "after a fault: a filter is not restored")]
+          (no_filters, "edges", "after a fault: a lasting flood is not blocked"), (no_filters, "edges", "after a fault: a filter is not restored"),
+          (no_filters, "edges", "a flood is blocked late"), (miscounted_incidents, "clients-ledger", "does not count its attacks")]
+WITH_BGP = [(no_routes, "routes", "is not at its router"), (stray_route, "routes", "what its edge does not list")]
 
 
 def judge(case):
@@ -119,12 +136,12 @@ def breaches(report, words):
 
 
 def main():
-    missed = 0
+    missed, spoils = 0, SPOILS + WITH_BGP * bool(load(sys.argv[1], "routes"))
     with ProcessPoolExecutor(3) as pool:
-        reports = pool.map(judge, [(nothing, "hook", ""), *SPOILS])
+        reports = pool.map(judge, [(nothing, "hook", ""), *spoils])
         unspoiled = next(reports)
         print("unspoiled:", unspoiled.splitlines()[-1], flush=True)
-        for (spoil, _, words), report in zip(SPOILS, reports):
+        for (spoil, _, words), report in zip(spoils, reports):
             is_caught = breaches(report, words) > breaches(unspoiled, words)
             print("right:" if is_caught else "WRONG:", spoil.__name__, "->", words, flush=True)
             missed += not is_caught

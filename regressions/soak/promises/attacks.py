@@ -20,6 +20,12 @@ def gave_way(record):
             and record["ended_at"] - record["acknowledged_at"] < 1000)
 
 
+def blocked_by_hand(records: list[dict]) -> list[tuple[dict, dict]]:
+    """Each alert that an operator's rule replaced, with that rule. The two are one attack if the flood went on."""
+    return [(alert, rule) for alert in records if alert["origin"] == "alert" and not gave_way(alert) for rule in records
+            if rule["origin"] == "operator" and rule["target"] == alert["target"] and alert["ended_because"] == f"replaced by rule {rule['id']}"]
+
+
 class Attacks(Record):
     def attacks(self):
         first_seen, incident_of = {}, {}
@@ -113,6 +119,9 @@ class Attacks(Record):
             named = {int(it["key"].split(".")[3]) - 1 for it in record["exporters"] if it["share"] > 0.3}
             self.expect(named <= set(flood["routers"]), "Q2 Q3: a description names the wrong routers", at, lambda: story(record["exporters"]))
 
+    def is_in_mid_flood(self, target: str, at: float) -> bool:
+        return any(a + 2 < at < b - 2 for a, b in self.flood_at(target, at).get("spans", ())) and not self.faults_in(at - 5, at + 5)
+
     def incidents(self, records):
         attacks, end = self.ok("last-attacks")[0]["answer"]["attacks"], self.run["end"]
         by_customer = collections.defaultdict(list)
@@ -131,7 +140,10 @@ class Attacks(Record):
                 summary = incident["summary"]
                 sure = [it for it in own if "." not in it["id"] and it["origin"] != "operator" or packets(it["totals"]["peak"]) > 2 * self.flood_at(it["target"], it["detected_at"] / 1000).get("limit", NEVER)]
                 sure = [it for it in sure if not (it["id"] in records and gave_way(records[it["id"]]))]
-                self.expect(len(sure) <= summary["attacks"] + summary["outbound"] <= len(own), "I1 I5: an incident does not count its attacks", end, (call["at"], incident, [it["id"] for it in own]))
+                pairs, ids = blocked_by_hand([records[it["id"]] for it in own if it["id"] in records]), {it["id"] for it in sure}
+                least = len(sure) - sum({alert["id"], rule["id"]} <= ids for alert, rule in pairs)
+                most = len(own) - sum(self.is_in_mid_flood(rule["target"], rule["detected_at"] / 1000) for _, rule in pairs)
+                self.expect(least <= summary["attacks"] + summary["outbound"] <= most, "I1 I5: an incident does not count its attacks", end, (call["at"], incident, [it["id"] for it in own]))
                 if incident["ended_at"] and incident["ended_at"] / 1000 < end - 10 and not summary["outbound"]:
                     volume = [sum(packets(it["totals"]["volume"]) for it in some) for some in (sure, own)]
                     self.expect(volume[0] <= packets(summary["volume"]["at_least"]) <= volume[1], "I9: an incident's volume is not the sum", end, (call["at"], incident, volume))

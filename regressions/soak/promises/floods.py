@@ -1,6 +1,8 @@
 """Floods are blocked in time and for as long as they last, and nothing else is."""
 
 import bisect
+import functools
+from ipaddress import ip_network
 
 from .record import (
     ALERTS,
@@ -16,6 +18,8 @@ from .tally import NEVER
 
 
 class Floods(Record):
+    starved = 0  # the floods that began while the routers were behind
+
     def is_paused(self, start, end):
         return any(a <= end and start <= b for a, b in self.pauses)
 
@@ -125,8 +129,9 @@ class Floods(Record):
                 heard = [n for n in flood["routers"] if not self.faults_in(start - 1, start + 3, f"router-{n}", linger=6)
                          and any(not self.faults_in(start - 1, start + 3, f"collector-{it}", linger=3) for it in ROUTERS[n][1])
                          and not (flood["hidden"] and self.keeps_ended_filter(f"enforcer-{n % 3}", targets, start, start + 3))]
-                is_owed = (end - start >= 2 + self.is_meddled_with(flood, flood["target"]) and flood["pps"] * len(heard) / len(flood["routers"]) >= 2 * flood["limit"]
+                is_owed = (end - start >= 2 + self.is_meddled_with(flood, flood["target"]) and self.sent_pps(flood, start) * len(heard) / len(flood["routers"]) >= 2 * flood["limit"]
                            and (flood["kind"] != "total" or len(heard) == len(flood["routers"])) and not self.has_lost_majority(start - 1, start + 3, "controller", *SHARDS))
+                self.starved += self.sent_pps(flood, start) < flood["pps"]
                 for edge, looks in self.looks.items():
                     later = [look for look in looks if look[0] > start]
                     index = next((n for n, look in enumerate(later) if left(look[2]) < flood["limit"]), len(later))
@@ -138,6 +143,20 @@ class Floods(Record):
                         if start + 1.5 < sent and got < end - 0.3 and not any(fault["kind"] in ("old", "empty") for fault in self.faults_in(start, sent, edge, linger=10)):
                             if not self.expect(left(filters) < flood["limit"], "B12 R4 R12 K9 K19: a filter lapsed in mid-flood", sent, (edge, self.story(flood))):
                                 break
+
+    def routes(self) -> None:
+        """A BGP edge lists what its router holds. A change may take 3 s to reach either."""
+        within = functools.cache(lambda part, whole: part == whole or (":" in part) == (":" in whole) and ip_network(part).subnet_of(ip_network(whole)))
+        for it in self.routes_held:
+            edge, at, held = it["edge"], it["at"], it["destinations"]
+            first, end = (bisect.bisect_left(self.looks[edge], at + off, key=lambda look: look[0]) for off in (-3, 3))
+            listed = [filters.keys() for _, _, filters in self.looks[edge][first - 1:end + 1]]
+            if first == 0 or end == len(self.looks[edge]) or self.faults_in(at - 3, at + 3, edge, linger=3):
+                continue
+            lacking = [target for target in set(listed[0]).intersection(*listed) if not any(within(part, target) for part in held)]
+            self.expect(not lacking, "B12 R3: a listed filter is not at its router", at, (edge, lacking))
+            unlisted = [part for part in held if not any(within(part, target) for target in set().union(*listed))]
+            self.expect(not unlisted, "B20 R5: a router drops what its edge does not list", at, (edge, unlisted))
 
     def alerts(self):
         listings = self.ok("alerts")

@@ -4,7 +4,7 @@ import collections
 import functools
 import ipaddress
 
-from .tally import Tally, load
+from .tally import ZERO, Tally, load
 
 LIMIT, TOTAL = 100_000, 300_000
 PROTOCOLS = {"tcp": 6, "udp": 17, "icmp": 1, "gre": 47}
@@ -17,6 +17,8 @@ LOW_LIMIT = 60_000
 LIMITED = {f"lim{n}": {"kind": "limit", "row": f"198.19.{8 + n}.0/24", "target": f"198.19.{8 + n}.9/32", "hosts": [f"198.19.{8 + n}.9"], "pps": 150_000, "limit": LOW_LIMIT, "hold": 60,
                        "shape": ("udp", 41000, 9999, 0, 100), "hidden": n % 2 == 1, "meddled": False, "ordered": False, "service": False, "routers": routers}
            for n, routers in enumerate([[4], [5, 7], [0, 1, 2], [6]])}
+# Nothing to a customer is sent this near a second's boundary.
+MARGIN = 0.08
 SERVICE = ("tcp", 50000, 443, 16, 500)
 ALERTS = ("alert", "outbound", "unlisted")
 
@@ -63,6 +65,7 @@ class Record(Tally):
             if last[look["edge"]] is not None:
                 self.looks[look["edge"]].append((look["sent"], look["got"], last[look["edge"]]))
         self.drops = [it for it in edges if it["kind"] == "drops"]
+        self.routes_held = load(folder, "routes") if self.run["bgp"] else []
         self.by_target = {}  # each target's floods in order, since a long run uses some targets again
         self.run["floods"] += [{**it, "name": name, "spans": []} for name, it in LIMITED.items()]
         for flood in self.run["floods"]:
@@ -82,6 +85,14 @@ class Record(Tally):
         if len(met) < 2:
             return met[0] if met else self.flood_at(target, end)
         return {**met[-1], "pps": max(it["pps"] for it in met), **{key: [part for it in met for part in it[key]] for key in ("spans", "routers")}}
+
+    def sent_pps(self, flood: dict, start: float) -> float:
+        """A flood's rate over two seconds. It is the planned one, unless the routers fell behind by more than their ticks' rounding."""
+        keys = [flood["target"]] if flood["kind"] == "carpet" else flood["hosts"]
+        epochs = [it for it in range(int(start), int(start) + 3) if it in self.truth]
+        seconds = sum(max(0, min(b, it + 1 - MARGIN) - max(a, it + MARGIN)) for it in epochs for a, b in flood["spans"]) / (1 - 2 * MARGIN)
+        sent = sum(self.truth[it]["offered"].get(key, ZERO)[0] for it in epochs for key in keys)
+        return flood["pps"] if sent >= 0.95 * flood["pps"] * seconds else sent / seconds
 
     def is_meddled_with(self, flood, target):
         """Whether a rule of the target was withdrawn between the start of this flood and that of the next."""
