@@ -27,7 +27,9 @@ The test of the opposite order found a second false block. Copies that were know
 
 A first version of that kept eight routers on one table linked, since a feed's own repeat went unseen among so many holders. Any series that is not surely fresh now voids the links that rest on it. Twelve set-ups of 2 to 12 routers on one table then had the same complete windows as before the change.
 
-The tests are those on turns and tables in `replays.rs`.
+An independent check then got known copies blocked of which one lacks a record in ten. They share no series, so only single records uphold their link, and with 17 senders every record is a repeat. The link lapsed for lack of evidence. It now stays while most records are repeats that both have, unless the pair is known to share series. Such windows are complete only where the two have had 16 records in one order, since two routers with those senders look the same.
+
+The tests are those on turns, tables and filters in `replays.rs`.
 
 ## What remains
 
