@@ -75,4 +75,4 @@ This had been seen only on a starved machine. Pausing each part in turn for 1.7 
 Two seeds ran behind all five exporters, and two later builds had a new seed behind each, so 480 floods were different. In one run of 0.7.0 behind Open vSwitch, a flood was over its limit after 6.4 s.
 
 The late one is the second flood on 198.18.8.7 of `SEED=6403`. Two more runs gave 1.8 and 7.7 s, and one of 0.7.0 gave 3.6 s. In the slow runs its rule left 123 to 174 packets a second under a limit of 150. So little excess takes long to tell from chance, and [longer than it did](lasting-traffic.md#what-it-costs).
-The flood that [once took ten seconds](surely-stopped.md#real-packets) was behind the same exporter, and may have been of this kind. Nothing has been tried against it.
+The flood that [once took ten seconds](surely-stopped.md#real-packets) was behind the same exporter, and may have been of this kind. It was [the rest of a flood that had changed](the-rest-of-a-changed-flood.md).

@@ -27,7 +27,7 @@ Nearly all of the second phase is waiting for a collector's next tick, which com
 
 **The last ones** were last for two reasons, and neither is a slow machine. Of the 33 slowest floods, 21 had a worth of 105 or 158, so that the samples came late by chance. Seven imitated their service, and their first matches left too much. They include every flood that took over 840 ms. The other five were wide targets, for which the third phase took 170 to 260 ms.
 
-One answer was wrong in the first run: a flood's fifth vector got through for all of its 8 s.
+One answer was wrong in the first run: a flood's fifth vector [got through for all of its 8 s](the-rest-of-a-changed-flood.md).
 
 ## The machines
 

@@ -11,6 +11,7 @@ mod collectors;
 mod copies;
 mod customers;
 mod dossier;
+mod dropped;
 mod excerpts;
 mod filing;
 mod folding;

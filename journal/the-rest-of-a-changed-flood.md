@@ -1,0 +1,51 @@
+# The rest of a flood that has changed
+
+## The problem
+
+In one of three runs at half the carrier, and one of three at the whole, a blocked flood changed and passed for all 8 s of its next vector. One of 800 floods of real packets did the same behind pmacct. The simulator reproduced it with the carrier's floods that change: 10 of 960 passed for 4.8 to 8 s.
+
+They have one cause. A match for an earlier vector, such as `udp length 384-1151`, hits about half of a new one whose lengths are 60 to 1,500. So a flood at twice the limit leaves 1.0 to 1.1 times that. Behind pmacct, the old rule hit two of three new vectors of a flood at three times the limit.
+
+From 3 s after a choice, what passes needs [a target's own test of chance](looks-after-a-choice.md), which takes eight seconds or more at that load. 0.7.0 had a weaker test for ten seconds after each choice, and the benchmark's floods change every eight. So it passed by luck, and dropped new services.
+
+No test of the rate can mend this. At a worth of 100, three seconds at 1.02 times the limit have a log-likelihood ratio of 4.8 against a service at 0.85, where a proof needs 20.
+
+## The design
+
+A service begins when it likes, but the rest of a flood begins as the dropped traffic changes. So a rise to about the limit is answered if the totals of the dropped traffic have a plain step, in some class's packets or bytes, within half a second of it. It is answered as a first proof is, so a rest that imitates the service [is spared while it may be a protected load](mimics-and-first-filters.md).
+
+`changes::table` plays four kinds of change that leave 1.05 times the limit, sampled at random.
+
+| worth | median | longest | over 3 s, of 400 |
+| --- | --- | --- | --- |
+| 20 | 2.3 s | over 6 s | 117 |
+| 50 | 1.7 s | over 6 s | 3 |
+| 100 | 1.7 s | 2.6 s | 0 |
+| 400 | 1.6 s | 2.6 s | 0 |
+
+At a worth of 20 the step is from 40 samples a second to 21, which chance often hides. A lower threshold halved those misses, but hit 1 of 100 new services beside a steady flood.
+
+Evenly paced, all four are stopped in time at a worth of 20. In the simulator none of the 960 floods passes for 3 s, and the longest leak is 2.1 s. Their mean collateral is 1.6%, as before.
+
+## What was tried
+
+| option | result |
+| --- | --- |
+| [Ask for specimens of the dropped traffic, and compare their shapes.](../experiments/changes-by-specimens.patch) | It took 1.0 s where totals take 1.7, and also saw a change of port alone. But it missed 13 of 100 floods that kept their shape and halved, since collectors keep one dropped specimen in eight. It needs a description, which a busy replica does not ask for. |
+| Look only at the rule's own classes. | pmacct's rest was TCP under a rule for UDP and ICMP. |
+| Leave other classes to the search for cheap vectors. | That TCP was like the service's, so nothing was found. A class that has plainly risen now joins the rule, as in a first choice. |
+| Place the rise where its evidence is greatest. | It was often a second too early, because older specimens are thinned. The greatest weighted difference took late floods from 7 to 0 of 800, with a like change for the step. |
+| Take a flow cache's newest seconds at their word. | They showed 0.5 to 0.8 times the limit where 1.07 passed, and 8 of 16 runs behind pmacct stayed late. |
+
+The first run of the fix in the simulator gained nothing, because its routers did not export their drops.
+
+## What cannot be told apart
+
+| the same export | the side taken | test |
+| --- | --- | --- |
+| Behind hidden drops, a flood that has changed, and new traffic beside one that has not. | The rest has the deadline of a new flood of its own size. The same holds if the dropped packets and bytes change by less than a tenth. | `behind_hidden_drops_the_rest_is_stopped_as_soon_as_a_new_flood_of_its_size` |
+| The rest of a flood, and a service that begins near the limit just as the flood changes. | It is dropped. A service that brought its host to 0.85 times the limit was hit in 85 of 100 runs then, in 6 if a second lay between the two, and in 1 of 500 from 1.5 s on. | `the_rest_of_a_flood_that_has_changed_is_stopped_within_3_s` |
+
+## First matches at a worth of 20
+
+One of 240 first filters left the limit while its samples showed 0.6 times that for two seconds. That is chance, and has nothing to do with a change. It was widened 2.6 s after the onset, which is in time. Of 960 such floods, none that differs from its service passed for 3 s. Seven that partly imitate it did, for up to the 5 s that they lasted.
