@@ -31,7 +31,15 @@ From a worth of 100 the medians were about 0.22 s before, and none of 20 runs wa
 
 The burden does not apply while a collector is away. With it, a flood in the simulator leaked for all of its five seconds, since two thirds of the samples could never meet it.
 
-Under 15%, a service's packets are still traded for a part of the flood that has plainly risen, since the goals ask for 97% of floods to be dropped. A QUIC server beside random lengths at twice its limit lost 8% in 88 of 100 runs. It now does in 27 of 200.
+An independent check found a way around the burden. Beside a vector of another class, such as a reflection, the service's class joins the rule for its rise alone, and the search took that for a proof. At the protected load 21 of 300 runs lost over a twentieth of a name server, and one lost 88%. Now only a proof counts as one, and the match that completes a class may not be dear. None of 420 runs is hit.
+
+## Cheap matches
+
+Under 15%, a service's packets are still traded for a part of the flood that has plainly risen. A QUIC server beside random lengths at twice its limit lost 8% in 88 of 100 runs. It now does in 27 of 200. With the server at 0.05 and 0.4 times its limit, an independent check counted 46 and 28 of 60, though harmless matches would leave about a tenth of the flood.
+
+Sparing always would contradict the goal that each of the corpus's floods loses 85% of its packets. The quiet QUIC server has lengths up to 700 and from 1,228 to 1,380, and its flood has 600 to 1,450. Harmless matches leave 0.65 times the limit, which is protected, and drop only 70% of the flood.
+
+That does not excuse a trade where harmless matches leave under 15% of the flood. Forbidding it in the search's last step took those counts only to 45 and 21 of 60, and was dropped.
 
 ## First filters that leave the limit
 

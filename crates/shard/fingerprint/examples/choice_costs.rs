@@ -70,7 +70,7 @@ fn main() {
             follower.set_usual(Some(usual), scope, None);
             std::hint::black_box(follower.handle_proof(
                 (scope, &[]),
-                (now, 500),
+                (now, 500, true),
                 Default::default(),
                 true,
                 Time(0),

@@ -172,6 +172,22 @@ fn a_mimic_that_lifts_its_target_only_to_the_protected_load_costs_the_service_no
     }
 }
 
+/// The service's class joins the rule later, for its rise alone, which proves nothing of the limit.
+#[test]
+fn a_protected_mimic_costs_the_service_nothing_beside_a_vector_of_another_class() {
+    let (service, end) = ([udp(1.0, HIGH, 53, 60..=110)], ONSET + 5000);
+    for ((worth, own, rest), seed) in
+        iproduct!([(150, 0.6, 10.0), (150, 0.4, 2.0), (150, 0.15, 2.0), (400, 0.4, 2.0)], 5000..5015)
+    {
+        let (mut shard, limit) = (with_worth(worth, seed), worth as f64);
+        shard.carry(&victim(), &service, own * limit, 0..end);
+        shard.carry(&victim(), &service, (protected_load(limit) - own) * limit, ONSET..end);
+        shard.carry(&victim(), &[udp(1.0, 123..=123, 53, 468..=468)], rest * limit, ONSET..end);
+        shard.play_until(end);
+        assert!(shard.dropped(host(), &service, end) <= 0.05, "{worth}, {own}, {seed}{}", shard.story());
+    }
+}
+
 #[test]
 fn a_mimic_that_lifts_its_target_by_half_over_the_limit_is_stopped_in_three_seconds() {
     for (worth, seed) in iproduct!([100, 400], 0..20) {
