@@ -51,6 +51,8 @@ const INTAKE_MS: i64 = 6000;
 const OVERDUE_MS: i64 = 2000;
 /// A wider target's turn comes this many later for each host that its row has brought, since those may explain it.
 const WIDE_AFTER: u32 = 8;
+/// The turn of a target inside a wider rule comes this many later, since that probably stops its flood.
+const COVERED: u32 = 1 << 24;
 /// Credit is scarce while any target waits, an excerpt is on trial or a storm brings more, and for this long after.
 const SCARCE_MS: i64 = 300;
 /// Meanwhile the signs of a host that is known to be warm are passed over, for up to this long at a time.
@@ -198,6 +200,10 @@ impl Detector {
             && self.has_credit_for(rank)
         {
             self.admission.queue.pop();
+            if (1..COVERED).contains(&rank) && self.tree.is_inside_rule(target) {
+                self.admission.queue.push(Reverse((COVERED + rank, came, target)));
+                continue;
+            }
             let wait = self.admission.waiting.remove(&target);
             self.admission.overdue +=
                 u64::from(wait.is_some() && is_host(target) && now.ms_since(came) > OVERDUE_MS);

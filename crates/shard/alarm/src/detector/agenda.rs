@@ -27,7 +27,8 @@ pub(super) enum Kind {
     Dear,
     /// A target whose flood is proved already.
     Proved,
-    /// One whose judgements cost more than usual, and that is [only near its limit](Track::is_calm).
+    /// One whose judgements cost more than usual, and that is [only near its limit](Track::is_calm). A host inside a
+    /// wider rule waits with those, since that rule probably stops its flood.
     Calm,
     /// A proof that no rule has answered.
     Repeat,
@@ -129,11 +130,7 @@ impl Agenda {
             if let Some(Node { row, track: Some(track), .. }) = tree.nodes.get(&target)
                 && track.due == Some(due)
             {
-                let round = &mut self.rounds[Kind::of(track, now) as usize];
-                let waiting = round.waiting.entry(*row).or_default();
-                round.new.extend(waiting.is_empty().then_some(*row));
-                waiting.push_back((due, target));
-                round.hosts += usize::from(is_host(target));
+                self.rounds[Kind::of(track, now) as usize].push(*row, due, target);
             }
         }
         let mut kinds = Kind::ALL;
@@ -151,6 +148,13 @@ impl Agenda {
                 Kind::Repeat => pop_due(&mut self.repeats, now)?,
                 _ => self.rounds[kind as usize].pop()?,
             };
+            if matches!(kind, Kind::New | Kind::Dear)
+                && tree.is_inside_rule(target)
+                && let Some(node) = tree.nodes.get(&target)
+            {
+                self.rounds[Kind::Calm as usize].push(node.row, due, target);
+                continue;
+            }
             let Some(track) = tree.track(target) else { continue };
             let counts = match kind {
                 Kind::Repeat => track.proved.iter().flatten().any(|proved| proved.repeat_at <= now),
@@ -181,6 +185,13 @@ fn pop_due(heap: &mut BinaryHeap<Reverse<(Time, IpNet)>>, now: Time) -> Option<(
 }
 
 impl Round {
+    fn push(&mut self, row: IpNet, due: Time, target: IpNet) {
+        let waiting = self.waiting.entry(row).or_default();
+        self.new.extend(waiting.is_empty().then_some(row));
+        waiting.push_back((due, target));
+        self.hosts += usize::from(is_host(target));
+    }
+
     fn pop(&mut self) -> Option<(Time, IpNet)> {
         let row = self.next_row()?;
         let waiting = self.waiting.get_mut(&row)?;

@@ -133,6 +133,13 @@ impl Tree {
         self.spared = plan.policy.never_block.iter().map(|range| (range.trunc(), ClassSet::ALL)).collect();
     }
 
+    /// Whether a target is a host, and a wider rule is around it.
+    pub(super) fn is_inside_rule(&self, target: IpNet) -> bool {
+        is_host(target)
+            && std::iter::successors(target.supernet(), IpNet::supernet)
+                .any(|it| self.rules.contains_key(&it))
+    }
+
     pub(super) fn track(&mut self, target: IpNet) -> Option<&mut Track> {
         self.nodes.get_mut(&target)?.track.as_mut()
     }

@@ -1,6 +1,7 @@
 //! Storms that bring more warm targets at once than a replica has credit for.
 
-use floodwall_model::Class::Udp;
+use floodwall_model::Class::{Gre, Udp};
+use itertools::Itertools;
 
 use crate::rig::*;
 
@@ -38,6 +39,26 @@ fn a_flood_that_ends_while_it_waits_is_still_proved() {
     assert!(shard.detector.waiting() > 0);
     shard.play_until(2300);
     assert_eq!((proved(&shard), shard.detector.waiting()), (VICTIMS, 0));
+}
+
+/// The last victims wait either for credit or for a judgement. The cover misses their protocol, so each has to be proved.
+#[test]
+fn victims_outside_a_cover_go_ahead_of_those_inside_it() {
+    for (cover, watch_ms, poll_ms) in [("10.1.0.0/18", 600, None), ("10.1.0.0/20", 20, Some(500))] {
+        let mut shard = Shard::with_collectors(vec![row("10.0.0.0/8", [20, 1 << 20, 1 << 30])], 1);
+        (shard.watch_ms, shard.poll_ms, shard.commits) = (vec![watch_ms], poll_ms, false);
+        let (covered, open) = (hosts(cover), hosts("10.2.0.0/28"));
+        shard.send(&covered, Udp, covered.len() as i64 * 5, 0..600);
+        shard.send(&open, Udp, open.len() as i64 * 5, 200..800);
+        shard.samples.iter_mut().for_each(|(_, sample)| sample.packets = 30);
+        shard.play_until(700);
+        shard.set_rule(cover.parse().unwrap(), Some(Gre.into()));
+        shard.play_until(9000);
+        let order = shard.all_crossings.iter().map(|(_, it)| it.target.addr()).unique().collect_vec();
+        let last = order.iter().rposition(|it| open.contains(it));
+        assert_eq!(order.len(), covered.len() + open.len());
+        assert!(last < Some(covered.len() / 2), "{last:?} with watches of {watch_ms} ms");
+    }
 }
 
 #[test]
