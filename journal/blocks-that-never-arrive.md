@@ -10,14 +10,7 @@ The edge asked for covers when the routes that it needed passed the routes that 
 
 Counting only the large places that are in use would have mended the first alone. The shortage is now what the refused claims need, so it cannot disagree with them. A property test asserts that at each of 20,000 random changes to a full edge. The same load then left none of 60 unblocked, with a median of 0.7 s and a slowest of 2.1 s. The slow ones wait for a report, a recount and a commit, since the budget is still filled to its last place.
 
-The same script with 10,000 victims under a budget of 3,000 saturates three cores, and still fails there. These are two runs of each release build, judged at the router:
-
-| | other floods never blocked, of 60 | victims never blocked | victims whose filter lapsed |
-| --- | --- | --- | --- |
-| before | 8, 8 | 0, 0 | 54, 2 |
-| after | 0, 0 | 140, 0 | 91, 159 |
-
-The run with 140 was on the busiest machine. The cause of the lapses has not been traced. A guess is that a provisional filter takes its turn after all that is committed, and so loses its routes at a full edge.
+The same script with 10,000 victims under a budget of 3,000 still failed, for [three other causes](storm-at-a-full-edge.md).
 
 ## A router's table in GoBGP
 

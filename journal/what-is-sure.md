@@ -8,7 +8,7 @@
 - `unsure` is what is doubted or may be misplaced. No lower end has it, and every upper end does.
 - Totals carry squares, slack and their own doubt. In the logs they stay tagged as doubted, so that they cross no limit, and their grade keeps the rest. A share has no spare byte. As plain numbers those fields took 10 bytes of each total, and broke the test of the lane's size. They now usually take two, with the weight rounded by up to 3%.
 
-A step needs three seconds in a row over the size, and a span of up to 30 s that beats chance without its two fullest seconds, over its remaining length plus its slack. Samples from outside a span can fill at most one slack's worth of it. Thin flows count as half their length of slack. The test of chance is that of a limit. The span may end as long ago as the export has lagged, but not before the last step down, and no step is taken that the last 30 s would take back.
+A step needs three seconds in a row over the size, and a span that beats chance without the two fullest of each 30 seconds, over its remaining length plus its slack. Samples from outside a span can fill at most one slack's worth of it. Thin flows count as half their length of slack. The test of chance is that of a limit. The span may end as long ago as the export has lagged, but not before the last step down, and no step is taken that the last 30 s would take back.
 
 **Options for the statistic.** These are false steps in 20,000 random floods at 0.9 times a size worth 150, in a model with 0.7.0's test of chance.
 
@@ -25,6 +25,18 @@ On real processes, 9 of 200 floods were blackholed after a burst, and now none i
 
 Discounting all slack was rejected by argument. It would halve the lower end behind a faultless router with whole-second times, or with spans of 30 s still take 3% off it.
 
+## Long spans
+
+An independent check found floods that stayed filtered and never stepped up: 1.5 times a size with 15 s of slack, 1.9 times with 30 s, and 1.25 times a size worth 5. Slack of u takes u / (x − 1) seconds to outweigh at x times the size, and a span had at most 28.
+
+| option, by calculation | against |
+| --- | --- |
+| Spans of 60 s. | With 30 s of slack, a flood under 1.5 times would still never step up. |
+| All of the 170 s that the account keeps. | Behind flows of 60 s that only moves the bound to 1.3 times. And two bursts in one span would lend it their proof. |
+| **Add up stretches of 30 s, each less its two fullest seconds, for as long as their mean is over the size.** | Chosen. A span has no longest length, and each second is read once. |
+
+In the rules' rig, whose export is prompt, those three floods step up after 74 s. At 1.1 times it takes 374 s with 30 s of slack, and 344 s at a worth of 5. The export's lag adds to that. Thin flows that heap up to twice their mean of 0.99 times take no step in ten minutes. A controller that restarts begins its sums again from what it can read.
+
 ## What remains
 
-An independent check found floods that stay filtered and never step up: 1.5 times a size with 15 s of slack, 1.9 times with 30 s, and 1.25 times a size worth 5. A span has at most 28 s left to beat its slack. Thin flows of 30 to 60 s count as that much slack, which they did not in 0.7.0. By calculation, spans of 60 s would mend the first two. That was not tried, and no test holds this.
+Nothing is known to remain.
