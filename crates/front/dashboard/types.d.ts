@@ -11,6 +11,7 @@ type Missing = { kind: string; name: string; reason: string };
 
 /** A second or a minute. Where nothing is known, status, count and rows are null. */
 type Point = {
+  baseline_bps?: number;
   epoch: number;
   status: Status | null;
   missing: Missing[];
@@ -45,6 +46,7 @@ type WindowReport = {
 };
 
 type Prefix = {
+  warnings?: Record<string, string>;
   customer: string;
   prefix: string;
   limits: Record<string, number | null>;

@@ -33,6 +33,7 @@ mod source;
 #[cfg(test)]
 mod tests;
 mod unsent_keys;
+mod warn;
 pub mod words;
 
 use std::collections::BTreeMap;
@@ -57,6 +58,7 @@ pub use node::Node;
 pub use pull::History;
 pub use secrets::Secrets;
 pub use source::SourceFile;
+pub use warn::warn_settings;
 
 /// The name of the configuration file in a cluster's folder.
 pub const CONFIG_FILE: &str = "floodwall.toml";

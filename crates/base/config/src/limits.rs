@@ -2,12 +2,13 @@
 
 use std::fmt;
 
-use floodwall_model::{BuiltIn, ClassLimit, Extras, Level, Limit, Limits, Percent};
+use floodwall_model::{BuiltIn, ClassLimit, Extras, Level, Limit, Limits, Percent, WarnTerms};
 use serde::Deserialize;
 use serde::de::{self, DeserializeSeed, MapAccess, Visitor};
 
 use crate::hold;
 use crate::rate::{self, UNLIMITED, Unit};
+use crate::warn::{WarnKey, unless_off};
 
 /// What a limit can be set on: three levels, then the protocols in their usual order, then SYNs, then the rest.
 const SUBJECTS: [&str; 13] = [
@@ -78,21 +79,13 @@ pub(crate) fn read_rate(text: &str, unit: Unit, decimal: char) -> Result<u64, St
     }
 }
 
-/// Reads a setting that can be turned off.
-fn unless_off<T>(text: &str, read: impl FnOnce(&str) -> Result<T, String>) -> Result<Option<T>, String> {
-    if ["off", "none"].iter().any(|word| text.eq_ignore_ascii_case(word)) {
-        Ok(None)
-    } else {
-        read(text).map(Some)
-    }
-}
-
 /// A value for every named limit, which of them nobody has set, and the other keys of `[limits]`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LimitTable {
     limits: [Limit; SUBJECTS.len()],
     built_in: BuiltIn,
     hold_s: Option<u32>,
+    pub(crate) warn: WarnTerms,
     pub(crate) link_alert: Option<Percent>,
 }
 
@@ -102,7 +95,7 @@ impl Default for LimitTable {
         limits[0] = Limit { pps: 200_000, bps: 2_000_000_000 };
         limits[1] = Limit { pps: 1_000_000, bps: 10_000_000_000 };
         limits[2] = Limit { pps: 20_000_000, bps: 200_000_000_000 };
-        Self { limits, built_in: BuiltIn::ALL, hold_s: None, link_alert: None }
+        Self { limits, built_in: BuiltIn::ALL, hold_s: None, warn: WarnTerms::default(), link_alert: None }
     }
 }
 
@@ -128,10 +121,10 @@ impl LimitTable {
             .filter(|(_, limit)| limit.pps != UNLIMITED || limit.bps != UNLIMITED)
             .map(|(index, limit)| ClassLimit { classes: ClassLimit::subject(index), limit: *limit })
             .collect();
-        let Self { limits: [host, subnet, prefix, ..], built_in, hold_s, .. } = *self;
+        let Self { limits: [host, subnet, prefix, ..], built_in, hold_s, warn, .. } = *self;
         let mut limits = Limits { host, subnet, prefix, by_class, built_in, extras: None };
         let [total, outbound] = [TOTAL, OUTBOUND].map(|subject| self.limits[subject].if_set());
-        limits.change_extras(|extras| *extras = Extras { total, outbound, hold_s });
+        limits.change_extras(|extras| *extras = Extras { total, outbound, hold_s, warn });
         limits
     }
 }
@@ -181,6 +174,7 @@ enum Key {
     Limit(LimitName),
     Hold,
     LinkAlert,
+    Warn(WarnKey),
 }
 
 impl<'de> Deserialize<'de> for Key {
@@ -189,11 +183,11 @@ impl<'de> Deserialize<'de> for Key {
         let known = match &*name {
             "hold" => Some(Self::Hold),
             "link_alert" => Some(Self::LinkAlert),
-            name => LimitName::parse(name).map(Self::Limit),
+            name => LimitName::parse(name).map(Self::Limit).or(WarnKey::named(name).map(Self::Warn)),
         };
         known.ok_or_else(|| {
             de::Error::custom(format!(
-                "unknown limit `{name}`, expected {}, or hold or link_alert",
+                "unknown limit `{name}`, expected {}, or hold, link_alert, unusual, unusual_floor_bps or warn_at",
                 LimitName::choices()
             ))
         })
@@ -214,6 +208,7 @@ impl<'de> DeserializeSeed<'de> for Entry<'_> {
         let read = match self.0 {
             Key::Limit(name) => name.read(text.trim(), '.').map(|rate| self.1.set(name, rate)),
             Key::Hold => self.1.read_hold(text.trim(), '.'),
+            Key::Warn(key) => key.read(text.trim(), '.', &mut self.1.warn),
             Key::LinkAlert => unless_off(text.trim(), str::parse).map(|share| self.1.link_alert = share),
         };
         read.map_err(de::Error::custom)

@@ -37,6 +37,7 @@ mod shape;
 mod sieve;
 mod slack;
 mod time;
+mod warn_terms;
 
 pub use bounds::Bounds;
 pub use busiest::Busiest;
@@ -74,3 +75,4 @@ pub use shape::{
 pub use sieve::Sieve;
 pub use slack::Slack;
 pub use time::{Epoch, FURTHEST_AHEAD_MS, Instant, Time};
+pub use warn_terms::{Times, WarnTerms};

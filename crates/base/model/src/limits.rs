@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Class, ClassSet, Protocol, Volume};
+use crate::{Class, ClassSet, Protocol, Volume, WarnTerms};
 
 /// Which traffic a limit is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -127,6 +127,8 @@ pub struct Extras {
     pub outbound: Option<Limit>,
     /// The quiet seconds after which a rule ends.
     pub hold_s: Option<u32>,
+    #[serde(default)]
+    pub warn: WarnTerms,
 }
 
 impl ClassLimit {
@@ -193,6 +195,10 @@ impl Limits {
 
     pub fn hold_s(&self) -> Option<u32> {
         self.extras.as_ref()?.hold_s
+    }
+
+    pub fn warn(&self) -> WarnTerms {
+        self.extras.as_ref().map(|it| it.warn).unwrap_or_default()
     }
 
     pub fn change_extras(&mut self, change: impl FnOnce(&mut Extras)) {

@@ -52,6 +52,11 @@ pub enum Request {
         from: Epoch,
         to: Epoch,
     },
+    /// Every customer's traffic in each of the saved minutes that start in `from..to`.
+    Customers {
+        from: Epoch,
+        to: Epoch,
+    },
     /// Each row's busiest seconds over the saved minutes that start in `from..to`.
     Peaks {
         from: Epoch,
@@ -96,6 +101,8 @@ pub enum Reply {
     Part(Part),
     /// Oldest first. A minute that is not saved has no point.
     Series(Vec<Point>),
+    /// Each with the carrier's point, oldest first.
+    Customers(Vec<(Point, Vec<(String, Volume)>)>),
     /// The minutes that they are of, oldest first, and the peaks.
     Peaks(Vec<Epoch>, Box<Peaks>),
     /// It no longer exists, or never did.

@@ -145,6 +145,25 @@ impl Tenure {
         noted.max(Some(self.known_from).filter(|it| *it >= seconds.start))
     }
 
+    /// For each of a plan's customers that is known to have joined, the second since which it has had rows.
+    pub fn joined(&self, plan: &Plan) -> HashMap<String, Epoch> {
+        let changes = self.changes.iter().rev().filter(|it| it.from <= plan.from);
+        let mut rows = HashMap::<_, i64>::from_iter(
+            changes.clone().flat_map(|it| &it.added).map(|(name, _)| (&**name, 0)),
+        );
+        rows_of(plan).for_each(|(name, _)| rows.get_mut(name).into_iter().for_each(|count| *count += 1));
+        let mut joined = HashMap::new();
+        for Change { from, added, removed } in changes.map(|it| &**it) {
+            for ((name, _), step) in added.iter().map(|it| (it, -1)).chain(removed.iter().map(|it| (it, 1))) {
+                rows.get_mut(&**name).into_iter().for_each(|count| *count += step);
+            }
+            for (name, _) in added.iter().filter(|(name, _)| rows[&**name] <= 0) {
+                joined.entry(name.clone()).or_insert(*from);
+            }
+        }
+        joined
+    }
+
     pub fn known_from(&self) -> Epoch {
         self.known_from
     }
@@ -234,6 +253,11 @@ mod tests {
                 &[("acme", 2), ("bolt", 1), ("cirrus", 1 + turn as u32 % 2)],
             );
         }
+        let joined = state.registry.tenure().joined(state.registry.newest().unwrap());
+        assert_eq!(
+            (joined.get("acme"), joined.get("bolt"), joined["cirrus"] / 1000),
+            (None, Some(&put_back), 4)
+        );
         assert_eq!(absences(&state, "acme"), []);
         assert_eq!(absences(&state, "bolt"), [(removed, put_back)]);
         assert_eq!(absences(&state, "cirrus").last(), Some(&(0, removed)));

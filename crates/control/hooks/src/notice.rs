@@ -38,8 +38,7 @@ impl Notice {
             EventKind::Change => ("change", "changed"),
             EventKind::End => ("end", "ended"),
         };
-        let target =
-            rule.warning.as_deref().map_or_else(|| rule.target().to_string(), crate::warning::subject);
+        let target = crate::warning::subject(rule);
         let matched = match rule.filter.step() {
             _ if let Some(warning) = &rule.warning => warning.concern.kind().into(),
             Mitigation::Filter => protocols(rule).join(", "),

@@ -3,10 +3,11 @@
 //! The leader finds them in the counts. None is a flood that was proved, so none has evidence, an attack's record or an
 //! incident, and none passes through the code that makes rules.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Filter, LinkId, RuleId, Time, Unit, Volume};
+use floodwall_model::{ClassSet, Epoch, Filter, LinkId, RuleId, Time, Unit, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -15,18 +16,26 @@ use crate::{Change, Description, EndedBy, Ending, EventKind, Origin, Rule, Unblo
 
 /// The most such alerts at once.
 const MOST: usize = 50_000;
+/// Ended ones are remembered for a month, up to as many as may stand.
+const REMEMBERED_SECONDS: Epoch = 31 * 86_400;
 
 /// What a warning is about. Each has at most one at a time.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Concern {
     /// It is nearly full.
     Link(LinkId),
+    /// This customer has far more than its baseline.
+    Unusual(String),
+    /// This row keeps coming near a limit.
+    NearLimit(IpNet),
 }
 
 impl Concern {
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Link(_) => "link",
+            Self::Unusual(_) => "unusual",
+            Self::NearLimit(_) => "near_limit",
         }
     }
 }
@@ -35,13 +44,15 @@ impl Concern {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Warning {
     pub concern: Concern,
-    /// A link's label.
+    /// A link's label, a customer's name, or a limit's.
     pub name: String,
-    /// When the traffic passed, and a second of it.
+    /// When the first traffic that was found for its alert passed.
+    pub since: Time,
+    /// The same for the latest, and a second of that.
     pub at: Time,
     pub traffic: Volume,
     pub unit: Unit,
-    /// The rate that was judged, and the speed that it was judged against.
+    /// The rate that was judged, and the speed, the baseline or the limit that it was judged against.
     pub measured: u64,
     pub reference: u64,
 }
@@ -53,6 +64,12 @@ impl Warning {
             .map(|it| floodwall_model::rate::scaled(it as f64, self.unit.name()));
         let (name, percent) = (&self.name, 100.0 * self.measured as f64 / self.reference as f64);
         match self.concern {
+            Concern::Unusual(_) => {
+                format!("{name} got {measured} over a minute, and its baseline is {reference}")
+            }
+            Concern::NearLimit(row) => {
+                format!("{row} peaked at {measured}, which is {percent:.0}% of its {name} of {reference}")
+            }
             Concern::Link(_) => {
                 format!("{name} takes in {measured}, which is {percent:.0}% of its {reference}")
             }
@@ -70,7 +87,7 @@ pub enum WarningNews {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Finding {
     pub warning: Warning,
-    /// For a link, its router's address and no name.
+    /// For a link, its router's address and no name. For a customer, one of its rows.
     pub target: IpNet,
     pub customer: String,
     pub description: Option<Description>,
@@ -80,6 +97,8 @@ pub struct Finding {
 pub struct Warnings {
     alerts: BTreeMap<RuleId, Arc<Rule>>,
     ids: BTreeMap<Concern, RuleId>,
+    /// When customers have had alerts for unusual traffic that have ended, the latest last. The history is too short for that.
+    were_unusual: VecDeque<(String, Range<Epoch>)>,
 }
 
 impl Warnings {
@@ -93,6 +112,13 @@ impl Warnings {
 
     pub fn of(&self, concern: &Concern) -> Option<&Arc<Rule>> {
         self.alerts.get(self.ids.get(concern)?)
+    }
+
+    /// Whose traffic was unusual in any of some seconds, and when.
+    pub fn unusual_in(&self, seconds: Range<Epoch>) -> impl Iterator<Item = (&str, Range<Epoch>)> {
+        let ended = self.were_unusual.iter().map(|(name, it)| (&**name, it.clone()));
+        let all = ended.chain(self.all().filter_map(|it| unusual_seconds(it, Epoch::MAX)));
+        all.filter(move |(_, it)| it.start < seconds.end && seconds.start < it.end)
     }
 
     /// `raised` is the number in the id of the latest alert of any kind.
@@ -123,7 +149,8 @@ impl Warnings {
         let is_first_description = alert.description.is_none() && description.is_some();
         alert.peak = alert.peak.larger(warning.traffic);
         alert.description = description.map(Arc::new).or(alert.description.take());
-        alert.warning = Some(warning.into());
+        let since = alert.warning.as_ref().map_or(warning.since, |it| it.since);
+        alert.warning = Some(Warning { since, ..warning }.into());
         let kind = if is_new { EventKind::Start } else { EventKind::Change };
         (is_new || is_first_description).then(|| (kind, shared.clone()))
     }
@@ -131,8 +158,20 @@ impl Warnings {
     fn end(&mut self, id: &str, by: &EndedBy, at: Time) -> Option<(EventKind, Arc<Rule>)> {
         let mut alert = Arc::unwrap_or_clone(self.alerts.remove(id)?);
         self.ids.remove(&alert.warning.as_ref()?.concern);
+        self.were_unusual.extend(unusual_seconds(&alert, at.epoch()).map(|(name, it)| (name.into(), it)));
+        let is_old = |it: &Range<Epoch>| it.end < at.epoch() - REMEMBERED_SECONDS;
+        let excess = self.were_unusual.partition_point(|(_, it)| is_old(it));
+        self.were_unusual.drain(..excess.max(self.were_unusual.len().saturating_sub(MOST)));
         alert.note(at, Change::Ended(by.clone()));
         alert.ending = Some(Ending { at, by: by.clone(), version: 0 });
         Some((EventKind::End, alert.into()))
     }
+}
+
+/// For an alert on unusual traffic, its customer and its seconds.
+fn unusual_seconds(alert: &Rule, end: Epoch) -> Option<(&str, Range<Epoch>)> {
+    let Warning { concern: Concern::Unusual(name), since, .. } = alert.warning.as_deref()? else {
+        return None;
+    };
+    Some((name, since.epoch()..end))
 }

@@ -94,8 +94,8 @@ fn is_heard(link: &Link<'_>, has_traffic: bool, missing: &[Missing]) -> bool {
     })
 }
 
-fn link_of(alert: &floodwall_rules::Rule) -> Option<LinkId> {
-    let Concern::Link(id) = alert.warning.as_ref()?.concern;
+pub(crate) fn link_of(alert: &floodwall_rules::Rule) -> Option<LinkId> {
+    let Concern::Link(id) = alert.warning.as_ref()?.concern else { return None };
     Some(id)
 }
 
@@ -157,6 +157,7 @@ impl FullLinks {
             let warning = Warning {
                 concern: Concern::Link(*id),
                 name: link.label(),
+                since: Time::start_of(epoch + 1 - SPANS[0] as Epoch),
                 at: Time::start_of(epoch),
                 traffic,
                 unit: Unit::Bits,

@@ -1,13 +1,20 @@
 //! Finds trouble that is under every limit, and raises alerts for it. Nothing here blocks.
 //!
-//! It runs on the leader, on a thread of its own, and reads only what any client of the API could. The alerts are in the ledger.
-//! All else is read again by a new leader, which can only make an alert end later.
+//! It runs on the leader, on threads of its own, and reads only what any client of the API could. The alerts are in the ledger.
+//! All else is read again by a new leader.
 //!
 //! [`full_links`] judges the links' seconds, which [`link_watch`] reads. [`relief`] picks the rows of an order for a link.
+//! [`minutes`] judges what [`minute_watch`] reads: by [`unusual`], against a [`baseline`], and by [`near_limit`].
 
+pub mod baseline;
+mod episodes;
 mod full_links;
 mod link_watch;
+mod minute_watch;
+mod minutes;
+mod near_limit;
 pub mod relief;
+mod unusual;
 
 use std::sync::Arc;
 
@@ -18,6 +25,7 @@ use floodwall_query::Reader;
 use floodwall_rules::{Command, Finding, WarningNews, Warnings};
 use floodwall_wire::draw::Draw;
 use futures_util::future::join_all;
+pub use minute_watch::{tenures, troubles};
 
 /// So many alerts are described at a time. The others are raised at once, and take turns.
 const DESCRIBED_AT_ONCE: usize = 4;
@@ -30,12 +38,20 @@ struct Watcher {
     reader: Reader<Shards>,
 }
 
-/// Watches whenever this controller leads.
+/// Watches whenever this controller leads. A minute can take a second to judge, so the links have another thread.
 pub fn start(controller: Handle, attacks: Arc<Attacks>) -> std::io::Result<()> {
-    let watcher = Watcher { reader: Reader::new(Shards(controller.clone())), controller, attacks };
+    let watcher = Arc::new(Watcher { reader: Reader::new(Shards(controller.clone())), controller, attacks });
+    spawn("links", watcher.clone(), link_watch::run)?;
+    spawn("minutes", watcher, minute_watch::run)
+}
+
+fn spawn(
+    name: &str,
+    watcher: Arc<Watcher>,
+    run: impl AsyncFnOnce(&Watcher) + Send + 'static,
+) -> std::io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let watch = move || runtime.block_on(link_watch::run(&watcher));
-    std::thread::Builder::new().name("warnings".into()).spawn(watch).map(drop)
+    std::thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(run(&watcher))).map(drop)
 }
 
 impl Watcher {

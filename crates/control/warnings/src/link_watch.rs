@@ -12,7 +12,7 @@ use floodwall_wire::draw::Draw;
 use floodwall_wire::query::Status;
 
 use crate::Watcher;
-use crate::full_links::{FullLinks, Second};
+use crate::full_links::{FullLinks, Second, link_of};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
 /// A new leader goes back so far, and no cursor falls further behind than windows are kept.
@@ -39,7 +39,7 @@ pub(crate) async fn run(watcher: &Watcher) {
         };
         if plan.policy.link_alert.is_none() {
             cursors = None;
-            if watcher.warnings().all().len() == 0 {
+            if watcher.warnings().all().all(|it| link_of(it).is_none()) {
                 continue;
             }
         } else if let Ok(latest) = watcher.reader.latest_epoch().await {
@@ -53,7 +53,7 @@ pub(crate) async fn run(watcher: &Watcher) {
         let links = cursors.as_ref().map_or(&unwatched, |it| &it.links);
         let news = links.news(&plan, &watcher.warnings());
         let draw = |finding: &Finding| {
-            let Concern::Link(id) = finding.warning.concern;
+            let Concern::Link(id) = finding.warning.concern else { return None };
             Some(Draw::of_link(&find(id)?, Vec::new(), DESCRIBED_SECONDS))
         };
         watcher.report(news, &plan, draw).await;

@@ -20,7 +20,12 @@ export async function minutes(subject, from, to, step) {
   /** @type {SavedMinutes} */
   const { points, ...rest } = await call("GET", "series/minutes", { ...subject, from, to, step });
   const known = points.filter((point) => point.status);
-  return { ...rest, span: span(new Map(known.map((point) => [point.epoch, point])), from, to, step) };
+  const baselines = points.map((point) => point.baseline_bps);
+  return {
+    ...rest,
+    baselines,
+    span: span(new Map(known.map((point) => [point.epoch, point])), from, to, step),
+  };
 }
 
 /** The attacks in `from..to`, as marks on a chart. @param {Query} scope @param {number} from @param {number} to */

@@ -28,6 +28,7 @@ const [SHORTEST_SECONDS, LONGEST_SECONDS] = [300, 366 * DAY];
 /** The most rows of a pushed second, and of a second or minute that is fetched. */
 export const [PUSHED_ROWS, ROWS] = [40, 500];
 const HISTORY_LIFE_MS = 15_000;
+const BASELINE_LIFE_MS = 60_000;
 
 /** The two topics of a second settle apart, and the rows of an open one do not describe a settled one. @param {Point} point */
 function protocolsOf({ epoch, status }) {
@@ -42,6 +43,7 @@ export class Source {
   #end;
   #history;
   #marks;
+  #presentBaseline;
   /** @type {{ epoch: number, answer: Answer<Moment> } | undefined} */
   #fetched;
 
@@ -61,7 +63,11 @@ export class Source {
     this.#step = stepFor(this.#seconds);
     this.#end = epochOf(query.end);
     const lifeMs = Math.max(HISTORY_LIFE_MS, 100 * this.#step);
-    const subject = { ...scope.query, protocol };
+    const hasBaseline = !!scope.customer && !protocol;
+    const subject = { ...scope.query, protocol, baseline: hasBaseline ? "true" : undefined };
+    const present = () => minuteOf(live.now() / 1000);
+    this.#presentBaseline =
+      hasBaseline && new Answer(() => minutes(subject, present(), present() + 60, 60), BASELINE_LIFE_MS);
     this.#history = new Answer(() => minutes(subject, ...this.#bounds(), this.#step), lifeMs);
     this.#marks = new Answer(() => marks(scope.query, ...this.#bounds()), lifeMs);
   }
@@ -104,6 +110,14 @@ export class Source {
   /** The saved minutes, once they have come. */
   history() {
     return !this.isLive && live.hasTime ? this.#history.value : undefined;
+  }
+
+  /** A customer's baseline at each step, in bits a second. */
+  baselines() {
+    if (!this.isLive) return this.history()?.baselines;
+    const isWatched = live.hasTime && this.scope.rows.value?.rows.some((row) => row.warnings?.unusual);
+    const bps = isWatched && this.#presentBaseline ? this.#presentBaseline.value?.baselines[0] : undefined;
+    return this.span().points.map(() => bps);
   }
 
   marks() {

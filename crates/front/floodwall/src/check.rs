@@ -97,6 +97,7 @@ fn describe(
             "customer": limits.total(), "outbound": limits.outbound(),
         },
         "hold_s": limits.hold_s(),
+        "warnings": std::collections::BTreeMap::from_iter(floodwall_config::warn_settings(limits.warn())),
         "built_in": floodwall_config::built_in_limits(limits),
         "action": action,
         "alert_only": alert_only,

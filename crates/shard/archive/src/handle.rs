@@ -267,6 +267,12 @@ impl Archive {
         });
     }
 
+    pub fn customers(&self, epochs: Range<Epoch>, respond: Respond) {
+        self.scan(epochs, respond, |store, starts, suspect| {
+            store.customers(starts, suspect).map(Reply::Customers)
+        });
+    }
+
     pub fn peaks(&self, epochs: Range<Epoch>, respond: Respond) {
         let (plan, is_long) =
             (self.plan.clone(), epochs.end.saturating_sub(epochs.start) > Piece::DETAILED_WITHIN);

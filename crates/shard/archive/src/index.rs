@@ -11,7 +11,7 @@ use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use floodwall_model::{Count, CustomerId, Customers, Epoch, LinkId};
+use floodwall_model::{Count, CustomerId, Customers, Epoch, LinkId, Volume};
 use floodwall_sketch::Summary;
 use floodwall_wire::query::Subject;
 use ipnet::IpNet;
@@ -138,18 +138,15 @@ pub(crate) fn pages(
 pub(crate) struct Reader(zstd::bulk::Decompressor<'static>);
 
 impl Reader {
-    /// The sum of a minute's entries among `keys`, from its `pages` in order, starting with the first that can hold one.
-    /// The id of the last one's customer comes with it. `None` if the keys are those of a `network` of which a wider row has a part.
-    pub(crate) fn sum(
+    /// Visits the pages that hold some keys, which must be the first of a minute's `pages`. Each comes with its entries and their ids.
+    fn walk(
         &mut self,
         start: Epoch,
         pages: impl Iterator<Item = Result<Bytes, Error>>,
         keys: &RangeInclusive<Vec<u8>>,
-        network: Option<IpNet>,
-    ) -> Result<Option<(ByProtocol, Option<CustomerId>)>, Error> {
-        let (mut sum, mut owner, mut covered) = (ByProtocol::default(), None, None);
-        // Of the wider rows and the marks that hold the network, the narrowest decides.
-        let mut narrowest = None;
+        mut visit: impl FnMut(&Place, &[(&[u8], ByProtocol)], &[CustomerId]),
+    ) -> Result<(), Error> {
+        let mut covered = None;
         for page in pages {
             let page = page?;
             let without_ids =
@@ -163,6 +160,44 @@ impl Reader {
             let plain = self.0.decompress(&packed, length).map_err(|_| Error::Damaged)?;
             let entries: Vec<(&[u8], ByProtocol)> =
                 postcard::from_bytes(&plain).map_err(|_| Error::Damaged)?;
+            visit(&place, &entries, &ids);
+            if place.through >= *keys.end() {
+                return Ok(());
+            }
+            covered = Some(place.through);
+        }
+        Err(Error::Damaged)
+    }
+
+    /// Each customer's traffic, from all of a minute's pages.
+    pub(crate) fn customers(
+        &mut self,
+        start: Epoch,
+        pages: impl Iterator<Item = Result<Bytes, Error>>,
+    ) -> Result<Vec<(String, Volume)>, Error> {
+        let mut all = Vec::new();
+        self.walk(start, pages, &(customer_key("")..=vec![1]), |_, entries, _| {
+            all.extend(entries.iter().filter_map(|(key, counts)| {
+                let name = str::from_utf8(key.strip_prefix(&[0])?).ok()?;
+                Some((name.into(), counts.iter().copied().sum::<Count>().volume()))
+            }));
+        })?;
+        Ok(all)
+    }
+
+    /// The sum of a minute's entries among `keys`, from its `pages` in order, starting with the first that can hold one.
+    /// The id of the last one's customer comes with it. `None` if the keys are those of a `network` of which a wider row has a part.
+    pub(crate) fn sum(
+        &mut self,
+        start: Epoch,
+        pages: impl Iterator<Item = Result<Bytes, Error>>,
+        keys: &RangeInclusive<Vec<u8>>,
+        network: Option<IpNet>,
+    ) -> Result<Option<(ByProtocol, Option<CustomerId>)>, Error> {
+        let (mut sum, mut owner) = (ByProtocol::default(), None);
+        // Of the wider rows and the marks that hold the network, the narrowest decides.
+        let mut narrowest = None;
+        self.walk(start, pages, keys, |place, entries, ids| {
             for (at, (key, counts)) in entries.iter().enumerate() {
                 if (&keys.start()[..]..=&keys.end()[..]).contains(key) {
                     (sum, owner) =
@@ -177,11 +212,7 @@ impl Reader {
                 narrowest =
                     narrowest.max(holding.map(|(prefix, is_mark)| (prefix.prefix_len(), !is_mark)).max());
             }
-            if place.through >= *keys.end() {
-                return Ok(narrowest.is_none_or(|(_, is_row)| !is_row).then_some((sum, owner)));
-            }
-            covered = Some(place.through);
-        }
-        Err(Error::Damaged)
+        })?;
+        Ok(narrowest.is_none_or(|(_, is_row)| !is_row).then_some((sum, owner)))
     }
 }

@@ -3,6 +3,7 @@
 //! They take two steps, as a minute does. The replicas say which minutes are saved, until each one is accounted for.
 //! Then a replica that has all of those is asked the question. So an answer has every saved minute, or there is none.
 
+mod customers;
 mod peaks;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ use floodwall_model::{Count, CustomerId, Epoch, RowsPrint, ShardId};
 use floodwall_wire::query::{Holdings, Point, Precision, Reply, Request, Status, Subject, minutes_in};
 use futures_util::future::try_join_all;
 
+pub use self::customers::CustomersMinute;
 use crate::standing::{BETWEEN_LOOKS, SAVING_LOOKS};
 use crate::{Aggregators, Approach, Error, Merit, Period, Reader, Replicas};
 

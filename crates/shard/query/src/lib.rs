@@ -17,7 +17,7 @@ mod standing;
 mod tests;
 mod view;
 
-pub use history::SavedMinute;
+pub use history::{CustomersMinute, SavedMinute};
 pub use period::Period;
 pub use reader::Reader;
 pub use replicas::{Aggregators, AnswerOrigin, Approach, Merit, Replicas};

@@ -156,7 +156,10 @@ impl<A: Aggregators> Replicas<A> {
     }
 
     async fn ask_one(&self, name: &NodeName, request: &Request) -> Reply {
-        let is_long = matches!(request, Request::Minute(..) | Request::Series { .. } | Request::Peaks { .. });
+        let is_long = matches!(
+            request,
+            Request::Minute(..) | Request::Series { .. } | Request::Customers { .. } | Request::Peaks { .. }
+        );
         let give_up_after = if is_long { GIVE_UP_ON_MINUTES_AFTER } else { GIVE_UP_AFTER };
         self.aggregators.ask(name, request.clone(), give_up_after).await
     }

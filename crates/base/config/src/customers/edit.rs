@@ -56,6 +56,10 @@ pub(crate) fn plain_form(heading: &str, cell: &str, decimal: char) -> String {
             parse_flag(cell).map(|it| it.to_string())
         }
         Some(Column::Hold) => hold::parse(cell, decimal).map(|seconds| seconds.to_string()),
+        Some(Column::Warn(key)) => {
+            let mut terms = Default::default();
+            key.read(cell, decimal, &mut terms).map(|()| key.written(terms).unwrap_or("off".into()))
+        }
         _ => return cell.into(),
     };
     value.unwrap_or_else(|_| cell.into())

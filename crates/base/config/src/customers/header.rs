@@ -9,6 +9,7 @@ use csv::StringRecord;
 use super::records::{Record, records};
 use crate::limits::LimitName;
 use crate::rate::Unit;
+use crate::warn::WarnKey;
 use crate::{Error, SourceFile};
 
 pub(super) const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -24,6 +25,7 @@ pub(super) enum Column {
     AlertOnly,
     Filter,
     Hold,
+    Warn(WarnKey),
     /// Whether the customer accepts a step, or with a unit, from which size.
     Divert(Option<Unit>),
     Blackhole(Option<Unit>),
@@ -33,13 +35,16 @@ pub(super) enum Column {
     Blank,
 }
 
-const NAMED: [(&str, Column); 12] = [
+const NAMED: [(&str, Column); 15] = [
     ("customer", Column::Customer),
     ("prefix", Column::Prefix),
     ("action", Column::Action),
     ("alert_only", Column::AlertOnly),
     ("filter", Column::Filter),
     ("hold", Column::Hold),
+    (WarnKey::NAMED[0].0, Column::Warn(WarnKey::NAMED[0].1)),
+    (WarnKey::NAMED[1].0, Column::Warn(WarnKey::NAMED[1].1)),
+    (WarnKey::NAMED[2].0, Column::Warn(WarnKey::NAMED[2].1)),
     ("divert", Column::Divert(None)),
     ("divert_pps", Column::Divert(Some(Unit::Packets))),
     ("divert_bps", Column::Divert(Some(Unit::Bits))),

@@ -238,6 +238,7 @@ fn parse_line(record: &StringRecord, header: &Header, mut settings: Settings) ->
                 }
             }),
             Column::Hold => settings.limits.read_hold(cell, header.decimal),
+            Column::Warn(key) => key.read(cell, header.decimal, &mut settings.limits.warn),
             Column::Action => parse_action(cell, header.decimal).map(|to| settings.action = to),
             Column::AlertOnly => parse_flag(cell).map(|to| settings.alert_only = to),
             Column::Filter => parse_filter(cell).map(|to| settings.by_protocol = to),

@@ -47,6 +47,7 @@ pub fn settings_of(row: &Row) -> Vec<(String, String)> {
     cells.push(("alert_only".into(), if row.alert_only { "yes" } else { "no" }.into()));
     cells.push(("filter".into(), if row.by_protocol { "protocol" } else { "matches" }.into()));
     cells.extend(row.limits.hold_s().map(|seconds| ("hold".into(), format!("{seconds}s"))));
+    cells.extend(crate::warn_settings(row.limits.warn()));
     cells.extend(escalation::cells(row.escalation));
     cells
 }

@@ -14,9 +14,8 @@ pub(super) enum Answer {
 
 const AMOUNTS: &str = "key records packets bytes exact pps bps";
 const TRAFFIC: &str = "epoch status revised saved superseded precision_ms stale age_ms total covered rows step points count uncounted";
-const USAGE: &str =
-    "network note summary seconds minutes saved_minutes partial_minutes last_minute mean peak percentile_95";
-const ROWS: &str = "rows more matching network customer prefix limits built_in rate_limit_bps alert_only filter hold_s \
+const USAGE: &str = "network note summary seconds minutes saved_minutes partial_minutes last_minute mean peak percentile_95 baseline_bps";
+const ROWS: &str = "rows more matching network customer prefix limits built_in rate_limit_bps alert_only filter hold_s warnings \
     divert divert_above blackhole blackhole_above shard";
 const RULE: &str = "id target customer kind direction top_sources incident mitigation protocols signatures matches protocol src \
     src_port dst_port length tcp_flags set clear fragment matches_text collateral separable expires_at revision \
@@ -35,7 +34,7 @@ const SUMS: &str = "incidents matching id customer first_target target incident 
     ms_at_most time_to_block_ms time_to_block_ms_at_most to recorded_from has_gaps days epoch outbound";
 
 /// The fields whose own keys are data, and which pass whole.
-pub(super) const TABLES: [&str; 2] = ["limits", "outcomes"];
+pub(super) const TABLES: [&str; 3] = ["limits", "warnings", "outcomes"];
 /// The fields that give a number for each of an attack's lists. Those of the closed lists are left out.
 pub(super) const BY_LIST: [&str; 2] = ["others", "unknown"];
 /// What a rule keeps of the flood that an earlier owner of its target got.
@@ -60,7 +59,10 @@ pub(super) fn route(method: &Method, route: &str) -> Option<(bool, Answer)> {
         "/describe" => (true, Json(&[AMOUNTS, STORY, "seconds complete kinds destinations tcp_flags"])),
         "/customers" => (true, Json(&[AMOUNTS, ROWS])),
         "/lookup/{address}" => (false, Json(&[AMOUNTS, ROWS])),
-        "/rules" | "/alerts" => (true, Json(&[AMOUNTS, RULE, LIVE, "rules alerts paused"])),
+        "/rules" | "/alerts" => (
+            true,
+            Json(&[AMOUNTS, RULE, LIVE, "rules alerts paused warning name since at traffic unit reference"]),
+        ),
         "/attacks" => (true, Json(&[AMOUNTS, RULE, TOTALS, "attacks next"])),
         "/attacks/{id}" => (false, Json(&[AMOUNTS, RULE, TOTALS, STORY, RECORD])),
         "/incidents" | "/summary" => (true, Json(&[AMOUNTS, TOTALS, SUMS])),

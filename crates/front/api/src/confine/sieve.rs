@@ -82,7 +82,10 @@ impl Sieve<'_> {
             // In a series, that makes it a gap.
             object.extend([("rows".into(), Value::Null), ("exact".into(), false.into())]);
         }
-        if object.contains_key("live") && has(self.fields, "live") {
+        if object.contains_key("warning") {
+            // An earlier holder of its name may have had the traffic.
+            object["warning"]["since"].as_i64().filter(|at| Time(*at).epoch() >= self.tenant.held.since)?;
+        } else if object.contains_key("live") && has(self.fields, "live") {
             self.part_from_earlier_owners(&mut object)?;
         }
         let fields = object.into_iter().map(|(name, value)| {

@@ -44,6 +44,9 @@ pub struct Prefix {
     /// The quiet seconds after which its rules end. Null if it is not set.
     #[serde(default)]
     pub hold_s: Option<u32>,
+    /// Those of `unusual`, `unusual_floor_bps` and `warn_at` that are set, as the customer file writes them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub warnings: BTreeMap<String, String>,
     /// The customer accepts a diversion to a scrubbing centre.
     pub divert: bool,
     /// The size that a flood must exceed for that. Null if every rule is diverted, or none.
@@ -80,6 +83,7 @@ impl Prefix {
             rate_limit_bps: row.action.rate_limit_bps(),
             filter: if row.by_protocol { "protocol" } else { "matches" }.into(),
             hold_s: row.limits.hold_s(),
+            warnings: floodwall_config::warn_settings(row.limits.warn()).collect(),
             alert_only: row.alert_only || plan.policy.alert_only,
             divert: row.escalation.divert != Threshold::Never,
             divert_above: row.escalation.divert.size().map(Rate::from),

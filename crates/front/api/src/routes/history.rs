@@ -55,6 +55,9 @@ pub(super) struct MinutesQuery {
     within: Option<String>,
     /// What enters by this link, by its key or its name.
     link: Option<String>,
+    /// Beside only `customer`, gives each point its `baseline_bps`.
+    #[serde(default)]
+    baseline: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -89,6 +92,9 @@ pub struct Interval {
     pub count: Option<Count>,
     /// By protocol.
     pub rows: Option<Vec<Row>>,
+    /// What its first minute is judged against, if that was asked for and the customer has `unusual` set and a baseline.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub baseline_bps: Option<u64>,
 }
 
 /// The saved minutes of a history together. Rates are packets and bytes a second.
@@ -159,6 +165,11 @@ pub(super) async fn minutes(
     }
     minutes.retain(|start, minute| caller.held.has_minute(*start, &minute.owners));
     let uncounted = owned::uncounted(&api, subject.clone(), &minutes).await?;
+    let baseline_of = match &subject {
+        _ if !query.baseline => None,
+        Subject::Customer(name) if query.protocol.is_none() => Some(name.clone()),
+        _ => return Err(Error::Invalid("only all of one customer's traffic has a baseline".into())),
+    };
     let history = offload(move || {
         let (mut minutes, note) = without_gaps(minutes, &uncounted, &subject);
         for (.., counts) in minutes.values_mut() {
@@ -173,7 +184,11 @@ pub(super) async fn minutes(
             .collect();
         SavedMinutes { step, points, network, note, summary: usage(&minutes, epochs) }
     });
-    Ok(Json(history.await))
+    let mut history = history.await;
+    if let Some(name) = baseline_of {
+        history.points = super::baseline::add_to(&api, name, &caller.held, history.points).await?;
+    }
+    Ok(Json(history))
 }
 
 /// A customer's token gets a network as the sum of its own rows, so that it holds nothing of another's.
@@ -287,6 +302,7 @@ fn interval(minutes: &Minutes, epochs: Range<Epoch>) -> Interval {
         seconds: 60 * saved.len() as i64,
         count: is_known.then(|| counts.into_iter().sum()),
         rows: is_known.then(|| rows.collect()),
+        baseline_bps: None,
     }
 }
 

@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod attacks;
+mod baseline;
 mod by_hand;
 pub mod cluster;
 pub mod customers;

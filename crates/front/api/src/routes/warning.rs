@@ -15,6 +15,10 @@ pub enum Kind {
     Flood,
     /// A link that is nearly full. Its `target` is its router's address.
     Link,
+    /// A customer's minute that is far over its baseline. Its `target` is one of the customer's rows.
+    Unusual,
+    /// A row whose busiest seconds keep coming near a limit.
+    NearLimit,
 }
 
 impl Kind {
@@ -22,6 +26,8 @@ impl Kind {
         rule.is_alert().then(|| match rule.warning.as_ref().map(|it| &it.concern) {
             None => Self::Flood,
             Some(Concern::Link(_)) => Self::Link,
+            Some(Concern::Unusual(_)) => Self::Unusual,
+            Some(Concern::NearLimit(_)) => Self::NearLimit,
         })
     }
 
@@ -35,8 +41,11 @@ impl Kind {
 pub struct Warning {
     /// A link's key.
     pub link: Option<String>,
-    /// A link's label.
+    /// A link's label, a customer's name, or a limit's, such as `host_bps`.
     pub name: String,
+    /// When its first traffic passed.
+    #[schema(value_type = i64)]
+    pub since: Time,
     /// When the traffic was last measured, and a second of it.
     #[schema(value_type = i64)]
     pub at: Time,
@@ -44,24 +53,16 @@ pub struct Warning {
     pub traffic: Volume,
     /// `bps` or `pps`.
     pub unit: String,
-    /// The rate that was judged, and the link's speed that it was judged against.
+    /// The rate that was judged, and the speed, the baseline or the limit that it was judged against.
     pub measured: u64,
     pub reference: u64,
 }
 
 impl From<&floodwall_rules::Warning> for Warning {
     fn from(warning: &floodwall_rules::Warning) -> Self {
-        let floodwall_rules::Warning { concern, name, at, traffic, unit, measured, reference } =
+        let floodwall_rules::Warning { concern, name, since, at, traffic, unit, measured, reference } =
             warning.clone();
-        let Concern::Link(link) = concern;
-        Self {
-            link: Some(link.to_string()),
-            name,
-            at,
-            traffic,
-            unit: unit.name().into(),
-            measured,
-            reference,
-        }
+        let link = if let Concern::Link(link) = concern { Some(link.to_string()) } else { None };
+        Self { link, name, since, at, traffic, unit: unit.name().into(), measured, reference }
     }
 }

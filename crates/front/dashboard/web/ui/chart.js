@@ -13,6 +13,7 @@ import { swatch } from "./parts.js";
  * @property {boolean} [overlaid] each layer stands on zero, not on the one before
  * @property {Rate | null} [limit]
  * @property {string} [limitName]
+ * @property {(number | undefined)[]} [baselines] for each step, in bits a second
  * @property {number} [pinned] the epoch to mark
  * @property {Mark[]} [marks] the attacks to mark
  * @property {Volume | null} [percentile] the 95th, to draw as a line
@@ -167,7 +168,14 @@ class Chart {
         drag: { x: !!this.#handlers.zoom, y: false, setScale: false, dist: NEAR_PIXELS },
         sync: { key: "time" },
       },
-      scales: { y: { range: (_, _least, most) => [0, 1.12 * Math.max(most ?? 0, this.#limit() ?? 0, 10)] } },
+      scales: {
+        y: {
+          range: (_, _least, most) => [
+            0,
+            1.12 * Math.max(most ?? 0, this.#limit() ?? 0, ...this.#baselines().map((it) => it ?? 0), 10),
+          ],
+        },
+      },
       series: [{}, ...layers],
       axes: [
         {
@@ -192,6 +200,10 @@ class Chart {
         setSelect: [(plot) => this.#handleDrag(plot)],
       },
     };
+  }
+
+  #baselines() {
+    return (this.#unit === "bytes" && this.#picture.baselines) || [];
   }
 
   #limit() {
@@ -261,6 +273,19 @@ class Chart {
         y - unit / 8,
       );
     }
+    const baselines = this.#baselines();
+    baselines.forEach((bps, index) => {
+      if (bps === undefined) return;
+      const [left, right] = [index, index + 1].map((at) =>
+        plot.valToPos(span.from + at * span.step, "x", true),
+      );
+      const y = Math.round(plot.valToPos(bps, "y", true));
+      ctx.fillRect(left, y - unit / 8, right - left, unit / 8);
+      if (index !== baselines.findIndex((it) => it !== undefined)) return;
+      const latest = baselines.findLast((it) => it !== undefined);
+      Object.assign(ctx, { textAlign: "left", textBaseline: "bottom" });
+      ctx.fillText(`baseline, last ${si(latest, symbol)}`, bbox.left + unit / 3, y - unit / 4);
+    });
     ctx.restore();
   }
 

@@ -10,7 +10,7 @@ import { chip, empty, table } from "./parts.js";
 const LIFE_MS = 3000;
 const SHOWN = 200;
 /** @type {Record<string, string>} */
-const KINDS = { link: "link nearly full" };
+const KINDS = { link: "link nearly full", unusual: "unusual traffic", near_limit: "near a limit" };
 
 /** @param {Query} scope a `customer`, or a network `within` @returns {Answer<{ alerts: WarningAlert[] }>} */
 export function warningsOf(scope) {
@@ -21,11 +21,20 @@ export function warningsOf(scope) {
 /** @param {WarningAlert[]} alerts */
 export function warningsTable(alerts) {
   /** @param {WarningAlert} alert */
-  const subject = ({ warning }) => h("a", { href: link("", { link: warning.link }) }, warning.name);
+  const subject = ({ kind, warning, customer, target }) => {
+    if (kind === "near_limit")
+      return h("a", { href: link("", { within: target }) }, `${target} (${customer})`);
+    return h(
+      "a",
+      { href: link("", kind === "link" ? { link: warning.link } : { customer, range: "1h" }) },
+      warning.name,
+    );
+  };
   /** @param {WarningAlert} alert */
-  const size = ({ warning: { measured, reference, unit } }) => {
+  const size = ({ kind, warning: { measured, reference, unit, name } }) => {
     const [now, whole] = [measured, reference].map((rate) => si(rate, unit === "bps" ? "bit/s" : unit));
-    return `${now}, ${percent(measured / reference)} of ${whole}`;
+    if (kind === "unusual") return `${now}, usually ${whole}`;
+    return `${now}, ${percent(measured / reference)} of ${kind === "link" ? whole : name}`;
   };
   const content = table(
     alerts,

@@ -79,6 +79,7 @@ export function trafficView(query) {
       pinned: source.at,
       limitName: scope.link && "speed",
       marks: source.marks(),
+      baselines: source.baselines(),
       percentile: source.history()?.summary?.percentile_95,
     };
     const legend = [
@@ -482,6 +483,12 @@ function ownerPanel(scope, explanation) {
     ["Whole prefix", limitOf(owner, "prefix")],
     ...furtherLimits(owner),
     ["Over a limit", response(owner)],
+    [
+      "Warnings",
+      Object.entries(owner.warnings ?? {})
+        .map((it) => it.join(" "))
+        .join(", "),
+    ],
     ["Divert", owner.divert && from(owner.divert_above)],
     ["Blackhole", owner.blackhole && from(owner.blackhole_above)],
   ]);

@@ -4,7 +4,7 @@
 //! a minute is used only if it proves whole. Otherwise the minute itself is read, which is slower and as right.
 
 use bytes::Bytes;
-use floodwall_model::{Count, Epoch, Plan, Protocol};
+use floodwall_model::{Count, Epoch, Plan, Protocol, Volume};
 use floodwall_sketch::{BOUND, Question};
 use floodwall_wire::query::{Peaks, Point, Precision, Subject};
 use redb::{ReadOnlyTable, ReadTransaction, ReadableTable};
@@ -18,6 +18,9 @@ use crate::sealed::unseal_extended;
 
 /// Is told of each minute that has something wrong with it.
 pub(crate) type Suspect<'a> = &'a mut dyn FnMut(Epoch);
+
+/// A name can be there more than once.
+type Customers = Vec<(String, Volume)>;
 
 impl Store {
     pub(crate) fn series(
@@ -39,6 +42,32 @@ impl Store {
             point
         };
         starts.iter().map(point).collect()
+    }
+
+    pub(crate) fn customers(
+        &self,
+        starts: &[Epoch],
+        suspect: Suspect<'_>,
+    ) -> Result<Vec<(Point, Customers)>, Error> {
+        let mut reader = index::Reader::default();
+        let minute = |&start: &Epoch| {
+            let indexed = self.view(|transaction| {
+                let pages = transaction.open_table(PAGES)?;
+                Ok((head_in(transaction, start)?, reader.customers(start, pages_from(&pages, start, &[])?)?))
+            });
+            indexed.or_else(|_| {
+                suspect(start);
+                let (_, minute) = self.read(start)?;
+                let row = |(name, _, counts): (&str, _, ByProtocol)| {
+                    (name.into(), counts.into_iter().sum::<Count>().volume())
+                };
+                Ok((
+                    point_of(start, &minute, &Subject::Carrier)?,
+                    minute.summary()?.rows().map(row).collect(),
+                ))
+            })
+        };
+        starts.iter().map(minute).collect()
     }
 
     pub(crate) fn peaks(&self, starts: &[Epoch], plan: &Plan, suspect: Suspect<'_>) -> Result<Peaks, Error> {

@@ -137,6 +137,15 @@ fn every_subject_adds_up_to_its_rows_across_pages_and_in_minutes_of_either_versi
     }
     make_old(&store, 0);
 
+    for (_, customers) in store.customers(&[0, 60], &mut |_| ()).unwrap() {
+        let of = |name: &str| customers.iter().filter(|it| it.0 == name).map(|it| it.1.packets).sum::<u64>();
+        assert_eq!((of("c1"), of("wide")), (2 + 1 + 151 * 151 + 11 + 13, 7));
+        assert_eq!(
+            customers.iter().map(|it| it.1.packets).sum::<u64>(),
+            rows.iter().map(|it| it.2).sum::<u64>()
+        );
+    }
+
     let check = |subject: Subject, is_part: &dyn Fn(&str, IpNet) -> bool| {
         let parts = rows.iter().filter(|(customer, prefix, _)| is_part(customer, *prefix));
         let expected: u64 = parts.map(|(.., packets)| packets).sum();

@@ -295,7 +295,7 @@ async fn terms(api: &Api, query: &SuggestQuery) -> Result<Terms, Error> {
     })
 }
 
-/// When each row had an automatic rule or an alert, and the rules that hid some of its traffic.
+/// When each row had an automatic rule, an alert or unusual traffic, and the rules that hid some of its traffic.
 async fn floods(
     api: &Api,
     plan: &Plan,
@@ -337,6 +337,16 @@ async fn floods(
         Ok(())
     };
     period.attacks(api, add).await?;
+    let (warnings, mut unusual) =
+        (api.controller.peek(|ledger| ledger.warnings().clone()), HashMap::<_, Vec<_>>::new());
+    for (customer, seconds) in warnings.unusual_in(period.epochs.clone()) {
+        unusual.entry(customer).or_default().push((seconds, Flood::Alert));
+    }
+    for (id, own) in
+        (0..).zip(plan.customers.rows()).filter_map(|(id, row)| Some((id, unusual.get(&*row.customer)?)))
+    {
+        floods.entry(id).or_default().extend(own.iter().cloned());
+    }
     for (row, alerts) in alerts {
         floods.entry(row).or_default().extend(sort_alerts(&alerts, &period.epochs));
     }

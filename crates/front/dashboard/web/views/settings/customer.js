@@ -25,7 +25,15 @@ const USUAL = [
 ];
 const TOTALS = ["customer_pps", "customer_bps"];
 /** The form offers these too, and the table shows them once they are set. */
-const OPTIONAL = [...TOTALS, "outbound_pps", "outbound_bps", "hold"];
+const OPTIONAL = [
+  ...TOTALS,
+  "outbound_pps",
+  "outbound_bps",
+  "hold",
+  "unusual",
+  "unusual_floor_bps",
+  "warn_at",
+];
 
 /** @type {Tab} */
 export const customerTab = ({ name }) => {
@@ -76,7 +84,11 @@ export const customerTab = ({ name }) => {
       ),
     );
     const content = [
-      h("p", null, "An empty limit takes the default. Write rates like 500k or 2.5G, and a hold like 5m."),
+      h(
+        "p",
+        null,
+        "An empty limit takes the default. Write rates like 500k or 2.5G, a hold like 5m, unusual like 5x and warn_at like 70%.",
+      ),
       h("p", null, "A row whose prefix is * gives the defaults for all of this customer's rows."),
       h(".fields", null, fields),
     ];
