@@ -29,6 +29,8 @@ pub(crate) struct Router {
 pub(crate) enum Cache {
     /// Each sample is one.
     None,
+    /// The same, but it may have passed up to so many milliseconds after its time.
+    Unsure(u16),
     /// All flows are exported together, this many milliseconds into each second.
     Scanned(i64),
     /// Each host has so many flows, and each is exported at its own moment of the second.
@@ -67,7 +69,7 @@ impl Stream {
         let (mut records, hosts) = (BTreeMap::<_, Sample>::new(), self.hosts.len() as i64);
         for (n, (host, ms)) in (0..).zip(self.samples()) {
             let (flow, phase) = match self.router.cache {
-                Cache::None => (n, ms),
+                Cache::None | Cache::Unsure(_) => (n, ms),
                 Cache::Scanned(phase) => (n % hosts, phase),
                 Cache::Staggered(flows) => (n % (hosts * flows), n % (hosts * flows) * 618),
                 Cache::Long => (n % hosts, ms),
@@ -75,7 +77,9 @@ impl Stream {
             let is_long = matches!(self.router.cache, Cache::Long);
             let export = if is_long { self.during.end } else { ms + (phase - ms).rem_euclid(1000) };
             let (at, arrival) = (START.plus_ms(ms), export + self.router.lag_ms);
-            let empty = Sample { rate: self.router.rate, packets: 0, ..sample(host, self.class, at) };
+            let late_ms = if let Cache::Unsure(ms) = self.router.cache { ms } else { 0 };
+            let slack = Slack { late_ms, ..Slack::NONE };
+            let empty = Sample { slack, rate: self.router.rate, packets: 0, ..sample(host, self.class, at) };
             let record = records.entry((arrival, flow)).or_insert(empty);
             (record.end, record.packets, record.bytes) = (at, record.packets + 1, 500 * (record.packets + 1));
         }

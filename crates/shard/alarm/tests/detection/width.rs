@@ -3,6 +3,7 @@
 use floodwall_model::Class::{Icmp, Ntp, Tcp, Udp};
 use floodwall_model::{ClassSet, Protocol};
 use ipnet::IpNet;
+use itertools::iproduct;
 
 use crate::network::*;
 use crate::rig::row;
@@ -129,6 +130,50 @@ fn a_paused_collector_delays_host_floods_and_a_carpet_and_changes_the_width_of_n
                 false => assert_blocked_alone(&network.play(16_000), SUBNET, 13_500),
             }
         }
+    }
+}
+
+/// Networks whose second collector pauses for so long, soon after a flood through this router has begun to arrive.
+fn pauses(length_ms: i64) -> impl Iterator<Item = (Network, Router)> {
+    let usual = [(0, 300.0), (1, 300.0), (1, 850.0)];
+    let routers =
+        [(PROMPT, 260), (late(1000), 400), (Router { cache: Cache::Unsure(750), ..late(1000) }, 300)];
+    iproduct!(usual, routers).map(move |((collector, kpps), (router, after_ms))| {
+        let (from, usual) = (7000 + router.lag_ms + after_ms, addresses("10.0.1.100", 100, 1));
+        let mut network = Network { paused: from..from + length_ms, ..network() };
+        network.send(Router { collector, ..PROMPT }, &usual, Udp, kpps, 0..15_000);
+        (network, Router { collector: 1, ..router })
+    })
+}
+
+/// Beside a collector that is heard, the pause ends before the subnet's deadline.
+#[test]
+fn host_floods_get_only_their_hosts_though_their_collector_pauses_just_after_they_begin() {
+    for (length_ms, part) in [(1700, 1.0), (5000, 1.0), (1700, 0.9), (1700, 0.6)] {
+        for (mut network, router) in pauses(length_ms) {
+            let victims = addresses("10.0.1.1", 10, 1);
+            network.send(router, &victims, Udp, 4000.0 * part, 7000..15_000);
+            if part < 1.0 {
+                let other = Router { collector: 0, ..router };
+                network.send(other, &victims, Udp, 4000.0 * (1.0 - part), 7000..15_000);
+            }
+            let outcome = network.play(network.paused.end + 1000);
+            let hosts = Vec::from_iter(victims.into_iter().map(IpNet::from));
+            assert_eq!(
+                outcome.targets(),
+                hosts,
+                "{part} through {router:?}, in {:?}: {outcome:?}",
+                network.paused
+            );
+        }
+    }
+}
+
+#[test]
+fn a_carpet_that_was_proved_before_its_only_collector_paused_does_not_wait_for_it() {
+    for (mut network, router) in pauses(5000) {
+        network.send(router, &addresses("10.0.1.1", 250, 1), Udp, 8000.0, 7000..15_000);
+        assert_blocked_alone(&network.play(10_000), SUBNET, 8000 + router.lag_ms);
     }
 }
 

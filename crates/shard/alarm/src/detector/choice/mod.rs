@@ -13,6 +13,8 @@ mod rise;
 mod sight;
 mod width;
 
+use std::ops::Range;
+
 use floodwall_model::{ClassLimit, ClassSet, Customers};
 use ipnet::IpNet;
 
@@ -22,6 +24,7 @@ pub(super) use self::rise::LEAST_RISE;
 use self::rise::flood_span;
 pub(super) use self::sight::{Heard, SILENT_MS, Sight, Unheard};
 pub(super) use self::width::{Level, Rest};
+use super::CollectorId;
 use super::proof::{Proof, is_left};
 use super::series::{Piece, Share, Slice};
 
@@ -39,6 +42,18 @@ const DEADLINE: f64 = 2.6;
 pub(super) struct Traffic<'a> {
     pub(super) pieces: Vec<&'a Piece>,
     pub(super) past: Vec<(IpNet, &'a Share)>,
+}
+
+impl Traffic<'_> {
+    /// A collector's part of the packets that arrived in some slices.
+    pub(super) fn part_of(&self, collector: CollectorId, arrivals: Range<Slice>) -> f64 {
+        let (mut own, mut all) = (0.0, 0.0);
+        for piece in self.pieces.iter().filter(|piece| arrivals.contains(&piece.arrived())) {
+            let packets = piece.share.amount().0[0].sum;
+            (own, all) = (own + packets * f64::from(piece.collector == collector), all + packets);
+        }
+        own / all.max(1.0)
+    }
 }
 
 /// All that a choice depends on.
@@ -126,7 +141,7 @@ impl Flood<'_> {
     }
 
     /// Whether a flood that was proved in a span can wait for more samples.
-    pub(super) fn has_time(&self, span: &std::ops::Range<Slice>) -> bool {
+    pub(super) fn has_time(&self, span: &Range<Slice>) -> bool {
         self.waited < OWED && self.sight.age_of(&self.traffic.pieces, span) < DEADLINE - GRACE
     }
 

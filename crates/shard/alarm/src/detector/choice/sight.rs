@@ -2,7 +2,8 @@
 //!
 //! A host's flood looks lighter than it is while a part of it is with a late router, in a flow cache or at a silent
 //! collector. Each of those is taken to have as much of the flood as it had of the wide target's traffic before. So a
-//! host's rate is what has arrived over the time that has been seen, and not over the time that has passed.
+//! host's rate is what has arrived over the time that has been seen, and not over the time that has passed. A collector's
+//! silence never shows that a flood has stopped, so its pieces are only as old as it has read.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -76,17 +77,12 @@ impl Sight {
     /// About how many seconds ago the start of a span could have arrived. The median lag of its traffic keeps a late flood apart from the
     /// prompt traffic beside it.
     pub(super) fn age_of(&self, pieces: &[&Piece], span: &Range<Slice>) -> f64 {
-        let mut packets = BTreeMap::<Slice, f64>::new();
-        for piece in pieces.iter().filter(|piece| piece.share.last >= span.start) {
-            let age = (self.waited(piece) / seconds(1)) as Slice + piece.share.last - span.start;
-            *packets.entry(age).or_default() += piece.share.within(span).0[0].sum;
-        }
-        let mut rest = packets.values().sum::<f64>() / 2.0;
-        let median = packets.into_iter().find(|(_, packets)| {
-            rest -= packets;
-            rest <= 0.0
-        });
-        median.map_or(f64::MAX, |(age, _)| seconds(age))
+        median_age(pieces, span, |piece| self.waited(piece))
+    }
+
+    /// For how long it has surely been heard: as far as their collectors have read, and less their slack.
+    pub(super) fn heard_age_of(&self, pieces: &[&Piece], span: &Range<Slice>) -> f64 {
+        median_age(pieces, span, |piece| (self.age(piece) - f64::from(piece.share.slack)) * seconds(1))
     }
 
     /// The whole seconds from a span's start that the routers of some pieces have all reported. One that has yet to report
@@ -127,6 +123,20 @@ impl Sight {
         let awaited = Awaited { pause: pause(&ages), shown: shown(&delays), is_early: age < UNKNOWN_CACHE };
         View { sight: self, awaited: Some(awaited) }
     }
+}
+
+fn median_age(pieces: &[&Piece], span: &Range<Slice>, waited: impl Fn(&Piece) -> f64) -> f64 {
+    let mut packets = BTreeMap::<Slice, f64>::new();
+    for piece in pieces.iter().filter(|piece| piece.share.last >= span.start) {
+        let age = (waited(piece) / seconds(1)) as Slice + piece.share.last - span.start;
+        *packets.entry(age).or_default() += piece.share.within(span).0[0].sum;
+    }
+    let mut rest = packets.values().sum::<f64>() / 2.0;
+    let median = packets.into_iter().find(|(_, packets)| {
+        rest -= packets;
+        rest <= 0.0
+    });
+    median.map_or(f64::MAX, |(age, _)| seconds(age))
 }
 
 /// The slices since a flood last arrived, given the loads by their least age in milliseconds. If it has paused at all,
@@ -174,12 +184,12 @@ impl View<'_> {
 
     /// The seconds that a flood which began with a piece has lasted, and how many of them have been seen.
     pub(super) fn times(&self, piece: &Piece) -> [f64; 2] {
-        let Heard { read, silent } = self.sight.heard[usize::from(piece.collector)];
+        let read = self.sight.heard[usize::from(piece.collector)].read;
         // Slack lengthens a piece, but its flood may have begun at the end of that. `held` allows for only a second of it.
         let length = piece.share.length.saturating_sub(piece.share.slack.saturating_sub(SECOND as u16));
         let lasted = self.sight.age(piece) + f64::from(length);
         let seen = match &self.awaited {
-            None => lasted + (silent - (SILENT_MS / SLICE_MS) as f64).max(0.0) - f64::from(held(piece)) / 2.0,
+            None => lasted - f64::from(held(piece)) / 2.0,
             Some(Awaited { pause, shown, .. }) => {
                 let passed = lasted + f64::from(piece.lag.max(0));
                 let whole = (passed as usize).min(shown.len().saturating_sub(1));

@@ -53,15 +53,24 @@ impl Rest<'_> {
 impl<'a> Flood<'a> {
     /// The flood that narrower targets leave, unless they may yet explain the `whole`.
     pub(crate) fn flooded_rest(&self, whole: &Proof) -> Option<Rest<'a>> {
-        let rest = self.prove(self.without_suspects(whole)).filter(|rest| self.is_mostly(rest));
-        if rest.is_some() || self.waited < GRACE {
-            return rest;
+        let (sure, in_doubt) = self.part(&self.sight.expected(&self.traffic.pieces, whole));
+        let sure = self.prove(sure);
+        if sure.as_ref().is_some_and(|rest| self.is_mostly(rest)) {
+            return sure;
+        }
+        if self.waited < GRACE {
+            return None;
         }
         let (mut traffic, suspect) = self.part(&self.sight.arrived());
         let overdue = self.overdue_until(whole, &traffic, &suspect);
         traffic.pieces.extend(suspect.into_iter().filter(|piece| Some(piece.share.first()) < overdue));
         self.prove(traffic).filter(|rest| {
-            overdue.is_some() || self.sight.age_of(&rest.traffic.pieces, &rest.proof.flood) >= PATIENCE
+            // A flood that stands only with what is in doubt must have been heard for that long, however prompt the traffic beside it.
+            let age = match sure {
+                Some(_) => self.sight.age_of(&rest.traffic.pieces, &rest.proof.flood),
+                None => self.sight.heard_age_of(&in_doubt, &rest.proof.flood),
+            };
+            overdue.is_some() || age >= PATIENCE
         })
     }
 
