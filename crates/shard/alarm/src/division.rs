@@ -1,6 +1,7 @@
 //! Divides a shard's rows among its three replicas, for when those are too short of processor time to all do the same work.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use floodwall_model::{Customers, Row, customer_mark};
 use floodwall_wire::alarm::{Alarm, OF_CUSTOMER, Places, Signs};
@@ -42,7 +43,7 @@ pub fn without_rows(mut alarm: Alarm, (is_rationed, left): (bool, Places), rows:
     alarm
         .looks
         .iter_mut()
-        .for_each(|looks| looks.descriptions.retain(|it| is_kept(rows.row_around(it.target))));
+        .for_each(|looks| Arc::make_mut(looks).descriptions.retain(|it| is_kept(rows.row_around(it.target))));
     alarm.lacks.places = left;
     alarm
 }

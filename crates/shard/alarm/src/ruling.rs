@@ -48,8 +48,12 @@ impl Ruling {
 
     /// Whether it is still that of a filter.
     pub(crate) fn is_of(&self, filter: &Filter) -> bool {
+        self.fingerprint == filter.fingerprint && self.has_terms_of(filter)
+    }
+
+    /// The same, whatever its fingerprint.
+    pub(crate) fn has_terms_of(&self, filter: &Filter) -> bool {
         self.classes == filter.classes.as_matched()
-            && self.fingerprint == filter.fingerprint
             && (&self.manual.0, self.manual.1) == (&filter.manual, filter.action)
             && *self.except == filter.except
     }

@@ -165,6 +165,7 @@ impl Detector {
         if sorter.sorted.is_empty() || now.ms_since(sorter.used_at) < KEPT_MS {
             (self.pieces, self.sorter) = (arrivals, sorter);
         }
+        self.file_descriptions();
     }
 
     #[inline]

@@ -71,12 +71,12 @@ impl Detector {
             arrival.terms = Terms { marked_by, is_stale: self.is_skipping, is_spare, is_doubled };
         }
         self.pieces = pieces;
+        alarm.looks.iter().for_each(|looks| self.unfiled.add(collector, read, looks));
         let is_pressed = (self.watchlist.is_scarce || self.is_behind || self.pieces.len() >= LARGE_BATCH)
             && !self.ration.is_on;
         if !is_pressed || self.pieces.len() >= FILED_TOGETHER {
             self.file();
         }
-        alarm.looks.iter().for_each(|looks| self.add_descriptions(collector, read, &looks.descriptions));
     }
 
     pub(super) fn add_signs(&mut self, collector: CollectorId, (v4, v6): &(Signs<4>, Signs<16>)) {

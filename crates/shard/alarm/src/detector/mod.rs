@@ -42,6 +42,7 @@ mod thin;
 mod totals;
 mod track;
 mod tree;
+mod unfiled;
 mod usual;
 mod warmth;
 mod watchlist;
@@ -112,7 +113,7 @@ pub struct Detector {
     tree: Tree,
     agenda: Agenda,
     customers: customers::Customers,
-    described: foldhash::HashMap<IpNet, shapes::Described>,
+    described: indexmap::IndexMap<IpNet, shapes::Described, foldhash::fast::RandomState>,
     reviews: matches::Reviews,
     /// Each node, with the time of its next folding.
     foldings: VecDeque<(Time, IpNet)>,
@@ -120,6 +121,7 @@ pub struct Detector {
     read: BTreeSet<IpNet>,
     /// What has yet to be filed.
     pieces: Vec<filing::Arrival>,
+    unfiled: unfiled::Unfiled,
     sorter: filing::Sorter,
     /// Kept from one alarm to the next for its memory.
     warm: Vec<warmth::Warm>,
@@ -174,6 +176,7 @@ impl Detector {
             foldings: VecDeque::new(),
             read: BTreeSet::new(),
             pieces: Vec::new(),
+            unfiled: Default::default(),
             sorter: Default::default(),
             warm: Vec::new(),
             spares: Spares::default(),

@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 
 use floodwall_model::{Epoch, ShardId, Time};
-use floodwall_wire::alarm::{Alarm, Description, OF_CUSTOMER, Run, Signs, Sum, Total};
+use floodwall_wire::alarm::{Alarm, Description, Looks, OF_CUSTOMER, Run, Signs, Sum, Total};
 use foldhash::fast::FixedState;
 use indexmap::IndexSet;
 use ipnet::IpNet;
@@ -127,13 +127,13 @@ impl Outgoing {
 
     pub(super) fn add_description(&mut self, description: Description) {
         if let Some(shard) = self.routes.plan.shard_for(description.target) {
-            alarm_for(&mut self.alarms, shard).looks.get_or_insert_default().descriptions.push(description);
+            looks_of(alarm_for(&mut self.alarms, shard)).descriptions.push(description);
         }
     }
 
     pub(super) fn add_excerpted(&mut self, host: IpNet, since: Time) {
         if let Some(shard) = self.routes.find_shard(host.addr(), host.prefix_len()) {
-            alarm_for(&mut self.alarms, shard).looks.get_or_insert_default().excerpted.push((host, since));
+            looks_of(alarm_for(&mut self.alarms, shard)).excerpted.push((host, since));
         }
     }
 
@@ -224,6 +224,10 @@ fn alarm_for(alarms: &mut Vec<Alarm>, shard: ShardId) -> &mut Alarm {
         alarms.resize_with(usize::from(shard) + 1, Alarm::default);
     }
     &mut alarms[usize::from(shard)]
+}
+
+pub(super) fn looks_of(alarm: &mut Alarm) -> &mut Looks {
+    Arc::make_mut(alarm.looks.get_or_insert_default())
 }
 
 #[inline(always)]

@@ -61,6 +61,16 @@ fn victims_outside_a_cover_go_ahead_of_those_inside_it() {
     }
 }
 
+/// Otherwise a replica that is slow to answer would be given twice the work.
+#[test]
+fn a_storms_victims_are_described_once_however_long_their_proofs_take() {
+    let mut shard = storm(1200);
+    shard.watch_ms = vec![1100];
+    shard.play_until(7000);
+    assert_eq!(proved(&shard), VICTIMS);
+    assert!(shard.described_pasts <= VICTIMS * 21 / 20, "{} for {VICTIMS}", shard.described_pasts);
+}
+
 #[test]
 fn a_collector_that_has_reconnected_is_waited_for_again() {
     let mut shard = storm(300);

@@ -131,6 +131,7 @@ pub(crate) struct Shard {
     /// Those of all alarms.
     pub(crate) bytes: usize,
     pub(crate) sums: usize,
+    pub(crate) described_pasts: usize,
     pub(crate) too_late: u32,
     pub(crate) random: StdRng,
     watches: Vec<VecDeque<(Time, Watch)>>,
@@ -197,6 +198,7 @@ impl Shard {
             all_crossings: Vec::new(),
             bytes: 0,
             sums: 0,
+            described_pasts: 0,
             too_late: 0,
             random: StdRng::seed_from_u64(1),
             watches: vec![VecDeque::new(); collectors],
@@ -408,6 +410,8 @@ impl Shard {
                 }
                 self.bytes += alarm.size();
                 self.sums += alarm.sum_count();
+                let descriptions = alarm.looks.iter().flat_map(|it| &it.descriptions);
+                self.described_pasts += descriptions.filter(|it| it.reach.is_some()).count();
                 self.too_late += alarm.lacks.too_late;
                 self.detector.handle_alarm(
                     collector,
