@@ -161,18 +161,26 @@ fn assert_pause_leaves_only_hosts((mut network, router): (Network, Router), part
 /// Beside a collector that is heard, the pause ends before the subnet's deadline.
 #[test]
 fn host_floods_get_only_their_hosts_though_their_collector_pauses_just_after_they_begin() {
-    for (length_ms, part) in [(1700, 1.0), (5000, 1.0), (1700, 0.9)] {
+    for (length_ms, part) in [(1700, 1.0), (5000, 1.0), (1700, 0.9), (1700, 0.6)] {
         pauses(length_ms).for_each(|case| assert_pause_leaves_only_hosts(case, part));
     }
-    let exact = pauses(1700).filter(|(_, router)| matches!(router.cache, Cache::None));
-    exact.for_each(|case| assert_pause_leaves_only_hosts(case, 0.6));
 }
 
 #[test]
-#[should_panic(expected = "10.0.1.0/24")]
-fn known_issue_host_floods_with_slack_get_only_their_hosts_though_one_of_their_collectors_pauses() {
-    let unsure = pauses(1700).filter(|(_, router)| matches!(router.cache, Cache::Unsure(_)));
-    unsure.for_each(|case| assert_pause_leaves_only_hosts(case, 0.6));
+fn a_carpet_with_slack_whose_hosts_stay_on_course_is_blocked_within_2_8_s() {
+    let cases = [(20, 8, 1.3), (20, 12, 1.3), (20, 7, 1.5), (100, 9, 1.15), (100, 8, 1.3), (100, 12, 1.2)];
+    for (slack_ms, (worth, hosts, load)) in iproduct!([300, 750, 1000], cases) {
+        if worth < 100 && slack_ms > 300 {
+            continue;
+        }
+        let mut network = carpet_near_limit(worth, hosts, load);
+        let router = Router { cache: Cache::Unsure(slack_ms), ..late(slack_ms.into()) };
+        network.streams[0].router = router;
+        let outcome = network.play(1000 + router.lag_ms + 2800);
+        let is_stopped =
+            outcome.targets().contains(&net(SUBNET)) || outcome.targets().len() == hosts as usize;
+        assert!(is_stopped, "{hosts} hosts at {load} times {worth} through {router:?}: {outcome:?}");
+    }
 }
 
 #[test]

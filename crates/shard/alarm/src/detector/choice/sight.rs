@@ -80,7 +80,12 @@ impl Sight {
         median_age(pieces, span, |piece| self.waited(piece))
     }
 
-    /// For how long it has surely been heard: as far as their collectors have read, and less their slack.
+    /// The same less their slack, by which a span starts before any of its records could have been sent.
+    pub(super) fn sure_age_of(&self, pieces: &[&Piece], span: &Range<Slice>) -> f64 {
+        median_age(pieces, span, |piece| self.waited(piece) - seconds(piece.share.slack.into()))
+    }
+
+    /// That again, as far as their collectors have read.
     pub(super) fn heard_age_of(&self, pieces: &[&Piece], span: &Range<Slice>) -> f64 {
         median_age(pieces, span, |piece| (self.age(piece) - f64::from(piece.share.slack)) * seconds(1))
     }

@@ -62,7 +62,7 @@ impl<'a> Flood<'a> {
             return None;
         }
         let (mut traffic, suspect) = self.part(&self.sight.arrived());
-        let overdue = self.overdue_until(whole, &traffic, &suspect);
+        let overdue = self.overdue_until(whole, &traffic, [&suspect, &in_doubt]);
         traffic.pieces.extend(suspect.into_iter().filter(|piece| Some(piece.share.first()) < overdue));
         self.prove(traffic).filter(|rest| {
             // A flood that stands only with what is in doubt must have been heard for that long, however prompt the traffic beside it.
@@ -110,19 +110,27 @@ impl<'a> Flood<'a> {
     }
 
     /// The slice up to which nothing can be suspect any longer, because a flood at twice the limit has run out of time.
-    fn overdue_until(&self, whole: &Proof, rest: &Traffic<'_>, suspect: &[&Piece]) -> Option<Slice> {
+    fn overdue_until(
+        &self,
+        whole: &Proof,
+        rest: &Traffic<'_>,
+        [suspect, in_doubt]: [&[&Piece]; 2],
+    ) -> Option<Slice> {
         // Rules that have only just come must not put the deadline off. But one that came with time to spare shows that the
         // other floods are only unlucky.
         let proved = self.proved_inside.iter().filter(|(age, _)| *age <= DEADLINE);
         let are_slow = proved.clone().all(|(age, _)| *age <= 1.0);
         let slow = proved.filter(|_| are_slow).flat_map(|(_, pieces)| pieces);
-        // Its time runs from the first record of a host that is suspect or has just been proved, but not from before the
-        // flood's start could have arrived.
-        let hosts: HashSet<_> = suspect.iter().map(|piece| piece.host).collect();
+        // Its time runs from the first record of a host that is suspect, in doubt or has just been proved, but not from before
+        // the flood's start could have arrived.
+        let hosts: HashSet<_> = suspect.iter().chain(in_doubt).map(|piece| piece.host).collect();
         let of_suspects = rest.pieces.iter().chain(suspect).filter(|it| hosts.contains(&it.host));
         let pieces = of_suspects.chain(slow.clone()).copied().collect_vec();
         let overdue = pieces.iter().filter(|piece| self.sight.waited(piece) >= DEADLINE);
-        let spare = ((self.sight.age_of(&pieces, &whole.flood) - DEADLINE) / seconds(1)) as Slice;
+        let sure_age = self.sight.sure_age_of(&pieces, &whole.flood);
+        // Slack also makes a flood seem to rise slowly, so once its time is up its onset may be that much later.
+        let age = if sure_age < DEADLINE { sure_age } else { self.sight.age_of(&pieces, &whole.flood) };
+        let spare = ((age - DEADLINE) / seconds(1)) as Slice;
         let latest =
             overdue.map(|piece| piece.share.first()).max()?.min(whole.flood.start.saturating_add(spare));
         let shares = rest.pieces.iter().chain(suspect).chain(slow).map(|piece| piece.share);
