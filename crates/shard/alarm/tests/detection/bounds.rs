@@ -189,6 +189,19 @@ fn a_protected_mimic_costs_the_service_nothing_beside_a_vector_of_another_class(
 }
 
 #[test]
+fn a_protected_mimic_costs_the_service_nothing_beside_a_vector_of_another_protocol() {
+    let (service, end) = ([tcp(1.0, 443, 0x18, 60..=1400)], ONSET + 5000);
+    for seed in 0..15 {
+        let mut shard = with_worth(150, seed);
+        shard.carry(&victim(), &service, 30.0, 0..end);
+        shard.carry(&victim(), &service, 90.0, ONSET..end);
+        shard.carry(&victim(), &[udp(1.0, HIGH, 443, 1200..=1200)], 300.0, ONSET..end);
+        shard.play_until(end);
+        assert!(shard.dropped(host(), &service, end) <= 0.05, "seed {seed}{}", shard.story());
+    }
+}
+
+#[test]
 fn a_mimic_that_lifts_its_target_by_half_over_the_limit_is_stopped_in_three_seconds() {
     for (worth, seed) in iproduct!([100, 400], 0..20) {
         let shard = beside_a_mimic(worth, (0.7, 1.5), seed);
