@@ -175,7 +175,8 @@ fn nodes_and_a_shard_join_and_a_collector_retires_while_a_rule_stays() {
     let from = json_of(&cluster, &["reload"])["from"].as_i64().unwrap();
     cluster.start_all();
     assert_eq!(wait_for_filters(&cluster, "enforcer-1", 1)[0]["target"], "198.18.0.7/32");
-    wait_for_complete_window(&cluster, from);
+    // On a busy machine the new shard starts after its plan does, and rightly refuses the windows from before that.
+    wait_for_complete_window(&cluster, from.max(floodwall_testkit::unix_ms() as i64 / 1000 + 1));
 
     cluster.succeed(&["retire", "collector-0", "enforcer-0"]);
     let from = json_of(&cluster, &["reload"])["from"].as_i64().unwrap();

@@ -164,6 +164,10 @@ fn no_route_shows_a_customers_token_anything_of_another_customer_or_of_the_carri
         "customer=acme&customer=rival",
         "q=198.18.0.0/15",
         "q=l",
+        "target=acme",
+        "target=rival",
+        "target=198.18.0.0/16",
+        "target=198.18.0.200",
         "glance=true&topics=health",
     ];
     let stories =
@@ -194,8 +198,8 @@ fn no_route_shows_a_customers_token_anything_of_another_customer_or_of_the_carri
             }
         }
     }
-    let read = "alerts attacks attacks/{id} attacks/{id}/report customers incidents incidents/{id} incidents/{id}/report live \
-        lookup/{address} minutes/{epoch} rules series/minutes series/seconds summary summary/report whoami windows/{epoch}";
+    let read = "alerts attacks attacks/{id} attacks/{id}/report customers describe incidents incidents/{id} incidents/{id}/report \
+        live lookup/{address} minutes/{epoch} rules series/minutes series/seconds summary summary/report whoami windows/{epoch}";
     let expected =
         read.split(' ').map(|it| format!("GET /{it}")).chain(["POST /windows/{epoch}/counts".into()]);
     // The flood's minute may not have ended.

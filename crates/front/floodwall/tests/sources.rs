@@ -137,10 +137,14 @@ fn a_rule_and_an_alert_name_their_routers_and_sources_by_true_shares_under_dual_
             Some(cluster.get("controller-1", &path).1).filter(|it| it["described"].is_object())
         });
         assert_true_to_the_flood(&record);
-        let shown = cluster.succeed(&["attacks", "show", id]);
-        assert!(shown.contains("127.0.0.2#7 (ams-1 <transit>)") && shown.contains("unknown"), "{shown}");
-        let report = cluster.succeed(&["attacks", "report", id, "-o", "-"]);
-        assert!(report.contains("ams-1 &lt;transit&gt;") && report.contains("AS64500 Example &amp; Sons"));
+        // The commands may ask the other controller, which saves its own record.
+        let printed = |words: &[&str], part| {
+            eventually(part, || Some(cluster.succeed(words)).filter(|text| text.contains(part)))
+        };
+        let shown = printed(&["attacks", "show", id], "127.0.0.2#7 (ams-1 <transit>)");
+        assert!(shown.contains("unknown"), "{shown}");
+        let report = printed(&["attacks", "report", id, "-o", "-"], "ams-1 &lt;transit&gt;");
+        assert!(report.contains("AS64500 Example &amp; Sons"));
         assert!(!report.contains("127.0.0."), "{report}");
     }
 }
