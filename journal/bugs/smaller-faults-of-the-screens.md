@@ -16,4 +16,4 @@
 | "Ended" was the last rule's end, an ended alert did not say that it was one, and Evidence omitted vectors in silence. | Each says so. | `totals.test.js`, for the last two |
 | Huge rates and lives gave a parser's error. | The forms bound them. | `totals.test.js`, for lives |
 
-Traffic does not mention a drain, since the [manual](../../docs/deployment.md#planned-work) says that a drained node is no problem.
+Traffic does not mention a drain, since the [manual](../../docs/nodes.md#planned-work) says that a drained node is no problem.

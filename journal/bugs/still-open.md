@@ -67,7 +67,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | After an sFlow agent's stop whose backlog is lost, [slack and caution](../../docs/flow-export.md#slack) can delay a weak flood by more than the stop's length. After 3 s, 1.1 times a limit was 8.3 s overdue, and twice a limit was on time. | `known_issue_a_lasting_flood_after_a_stop` |
 | If every node restarts just after a collector was retired, [its counts of the unsaved minute are gone](retired-collector-takes-its-unsaved-counts.md) (2 of 2 runs). Its windows are refused, and the minute is partial. | `ops/retired_collector_takes_its_unsaved_counts` |
 | After a power cut everywhere, [commits wait](../../docs/failures.md#when-commits-wait) for a missing controller. After all of a shard's replicas restart, the windows of saved minutes are gone early. | none |
-| With several edges, usual traffic of over half a limit can [hold a rate limit](../../docs/rule-ends.md#what-counts) until it is withdrawn. | `known_issue_usual_traffic_under_a_rate_limit` |
+| With several edges, usual traffic of over half a limit can [hold a rate limit](../../docs/internals/accounts.md#what-counts) until it is withdrawn. | `known_issue_usual_traffic_under_a_rate_limit` |
 | Under frequent faults, [few attack records have upper ends](few-records-had-upper-ends.md#what-remains) (37 of 3,063 in one soak). One restart of an nftables enforcer takes them from an open record, though the kernel kept its counters (3 of 3 runs). | `edges/enforcers_restart_takes_the_upper_ends` |
 | The carrier's load with flow caches has not been measured on this version. | none |
 | At a FlowSpec edge, a drop that leaves trusted sources out has all of its routes withdrawn at once when it ends or changes. In a router that installs 250 routes a second, a block that comes just afterwards [waits 130 ms for each such drop](../safe-routes.md#the-pace-of-cuts), or 10 s if 80 end together. | `known_issue_a_block_does_not_wait_for_the_withdrawals` |

@@ -4,7 +4,7 @@ Input: a BGP edge with `redirect`. A customer's /20 has `divert = yes`, and its 
 drops everything, and the /21 around it a UDP rate limit of 10 Gbit/s. The /20 then gets a rule, which is diverted.
 With --control the /20 has no `divert`.
 
-Right: the /24's rule is `installed` and spares nothing, so the router goes on dropping UDP to it (E9, docs/edges.md).
+Right: the /24's rule is `installed` and spares nothing, so the router goes on dropping UDP to it (E9, docs/escalation.md).
 """
 
 from edges_rig import *

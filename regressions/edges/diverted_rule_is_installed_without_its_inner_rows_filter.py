@@ -1,7 +1,7 @@
 """A /46 has `divert = yes`, and the same customer's /48 inside it has not. One address in the /48 is never blocked. The /46 gets a UDP
 rule, which is redirected outside the /48 and needs 82 filter routes. The budget is 60, and with --control 3,000.
 
-Right (docs/edges.md): an edge "goes on filtering" the inner row, and a rule "is `pending` until it has them all".
+Right (docs/escalation.md): an edge "goes on filtering" the inner row, and a rule "is `pending` until it has them all".
 """
 from edges_rig import *
 

@@ -3,7 +3,7 @@
 Input: a BGP edge and an nftables edge. A /24 has a UDP rate limit of 1 Mbit/s, and a host in it gets one of 10 Gbit/s.
 With --control the /24's rule is a drop.
 
-Right: where a rate limit would hide a wider rule, that rule's routes are repeated (docs/edges.md), so the /24's rule, which
+Right: where a rate limit would hide a wider rule, that rule's routes are repeated (docs/bgp-routes.md), so the /24's rule, which
 is `installed` and spares nothing, still holds for the host, as it does in nftables. Its two routes then share its rate.
 """
 

@@ -4,7 +4,7 @@ Input: budget = 20, twelve customers with a flood at twice their limit, and an o
 customer has `blackhole = yes`. A reload adds one trusted source, so each rule takes two routes. With --control the
 operator's rule is on a lower address than the floods.
 
-Right: an edge "keeps the last tenth of them for large floods and operators' rules" (docs/edges.md, R22). That is two routes,
+Right: an edge "keeps the last tenth of them for large floods and operators' rules" (docs/bgp-routes.md, R22). That is two routes,
 so the operator's rule stays, and ordinary floods hold at most 18.
 """
 

@@ -4,7 +4,7 @@ Input: budget = 20, and twelve customers with a flood at twice their limit. Five
 the highest addresses grow to 20 times. Ten seconds later a reload adds a trusted source, so each rule takes two routes.
 With --control an unrelated rule is added and withdrawn before the reload, which makes the edge ask for advice again.
 
-Right: "If a reload leaves the edge short of routes, ordinary floods give way first" (docs/edges.md).
+Right: "If a reload leaves the edge short of routes, ordinary floods give way first" (docs/bgp-routes.md).
 """
 
 from edges_rig import *

@@ -3,7 +3,7 @@
 Input: budget = 10, `redirect`, a diverted UDP rule for acme, and nine plain rules for bolt. acme's rule is widened to three
 protocols, which has to wait. The enforcer is stopped with SIGTERM and started again. With --control it is not restarted.
 
-Right: a restarted enforcer keeps its filters (E1), and "a rule that does not fit waits, and displaces nothing" (docs/edges.md).
+Right: a restarted enforcer keeps its filters (E1), and "a rule that does not fit waits, and displaces nothing" (docs/bgp-routes.md).
 """
 
 from edges_rig import *

@@ -3,7 +3,7 @@
 Input: a BGP edge with a budget of 20. 16 hosts have installed rate limits on UDP, one route each. An operator then adds a
 rule that drops NTP to their /24, which would have to be repeated at each host. With --control that rule is left out.
 
-Right: "a rule that does not fit waits, and displaces nothing" (docs/edges.md). So all 16 rate limits stay on the router.
+Right: "a rule that does not fit waits, and displaces nothing" (docs/bgp-routes.md). So all 16 rate limits stay on the router.
 """
 
 from edges_rig import *

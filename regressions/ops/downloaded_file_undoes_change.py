@@ -4,7 +4,7 @@ Input: A downloads plan 1's customer file from the dashboard (the text of /plans
 web/views/settings/shared.js writes it). Meanwhile B adds the customer bolt with `customer set`, and blocks one of its
 addresses. A edits the download, saves it as DIR/customers.csv, and reloads.
 
-Right (docs/first-week.md): the file "is refused once another [plan] is in force", so bolt and its rule stay.
+Right (docs/changes.md): the file "is refused once another [plan] is in force", so bolt and its rule stay.
 With --control A downloads after B's change.
 """
 

@@ -1,6 +1,6 @@
 """A drain of a machine goes on quieting its nodes after `replace` has moved them to another machine, in another site.
 
-Input: machine 127.0.5.2 is drained for 7 days and stopped. It does not come back, so it is replaced by docs/deployment.md with
+Input: machine 127.0.5.2 is drained for 7 days and stopped. It does not come back, so it is replaced by docs/nodes.md with
 127.0.5.9@s9. That machine, which nobody has drained, then dies.
 
 Right: `status` exits 4. With --control the first machine is not drained.

@@ -1,7 +1,7 @@
 """A drain is accepted for a collector that gets half of a router's export.
 
 Input: one undeclared IPFIX router sends different records to two collectors, as behind a load balancer. The cluster adds
-the two up, as docs/routers.md says.
+the two up, as docs/dual-export.md says.
 
 Right: the drain is refused. With --control the router is declared as "parts".
 """

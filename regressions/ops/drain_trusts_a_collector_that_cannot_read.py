@@ -1,6 +1,6 @@
 """A drain is accepted because a second collector gets a router's datagrams, although it cannot read one of them.
 
-Input: as docs/deployment.md says, a NetFlow v9 router is told to export to a second collector before the first is drained. Its next template
+Input: as docs/nodes.md says, a NetFlow v9 router is told to export to a second collector before the first is drained. Its next template
 is not due for minutes, so the second collector has none. The first is drained, and stopped if that is accepted. A flood of ten times the limit follows.
 
 Right: the drain is refused, or the flood is blocked. With --control the second collector has had the template.

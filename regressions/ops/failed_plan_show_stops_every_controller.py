@@ -1,6 +1,6 @@
 """The manual's way back to an earlier customer file can empty it. Nothing repairs it, and no controller starts again.
 
-Input: three machines. `floodwall plan DIR show 6 > DIR/customers.csv` (docs/first-week.md) names a plan that is not
+Input: three machines. `floodwall plan DIR show 6 > DIR/customers.csv` (docs/changes.md) names a plan that is not
 kept, so the file is empty and the reload is refused. The operator runs `plan pull` to bring the folder back, which
 exits 0. Later the tokens are renewed by docs/keys.md: copy the bundles, and restart the controllers.
 

@@ -1,8 +1,8 @@
 """An operator with a named token writes bundles from a folder whose tokens are revoked, and a new enforcer takes those.
 
-Input: three machines, and two operators with a folder each. B uses a named admin token, as docs/first-week.md advises. The
+Input: three machines, and two operators with a folder each. B uses a named admin token, as docs/sign-in.md advises. The
 folder's token leaks, so A renews it by docs/keys.md. B, who has not copied `secrets/` yet, adds an enforcer by
-docs/deployment.md: `add`, copy the bundle, start the node, reload. If the reload asks for it, B copies `secrets/` and reloads.
+docs/nodes.md: `add`, copy the bundle, start the node, reload. If the reload asks for it, B copies `secrets/` and reloads.
 
 Right (docs/keys.md: "Renewed tokens stay refused even if an older bundle brings them back"): `add` refuses, or the new enforcer
 refuses the leaked token. With --control B uses the folder's own token.

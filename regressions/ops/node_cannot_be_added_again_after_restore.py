@@ -2,7 +2,7 @@
 
 Input: three machines are backed up. An enforcer is added on a fourth, and later that machine's keys are rotated by
 docs/keys.md. The backup is restored by docs/backup.md, which says that the enforcer "clears its edge until you add it
-again". The operator adds it by docs/deployment.md.
+again". The operator adds it by docs/nodes.md.
 
 Right: the reload takes it, and it becomes ready. With --control the keys are not rotated.
 """

@@ -4,7 +4,7 @@ Input: two operators with a folder each. B adds the customer bolt. A takes the f
 B raises acme's limit from 200k to 900k with `customer set`. A pulls, saves the edited copy over the folder's, and reloads.
 Then acme's host gets 500k packets a second.
 
-Right (docs/first-week.md: "A file that takes back the latest change from elsewhere ... is refused"): the reload is refused,
+Right (docs/changes.md: "A file that takes back the latest change from elsewhere ... is refused"): the reload is refused,
 and nothing is blocked. With --control A also pulls before taking the copy.
 """
 

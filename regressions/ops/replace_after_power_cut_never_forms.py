@@ -1,7 +1,7 @@
 """After a power cut that kills one machine for good, the manual's steps for replacing it leave the cluster with no leader.
 
 Input: three machines, each with a controller and a replica. All lose power, and the third never comes back. The other
-two start. The operator follows "Replace a dead machine" (docs/deployment.md) and "start an empty controller under its
+two start. The operator follows "Replace a dead machine" (docs/nodes.md) and "start an empty controller under its
 name" (docs/failures.md): replace, reload, copy every bundle again, start the nodes on the new machine. As the reload
 found no leader, the other controllers are restarted too, and it is tried again afterwards.
 

@@ -1,7 +1,7 @@
 """Moving nodes back to a repaired machine is refused as an older copy, if another operator moved them away.
 
 Input: three machines, and two operators with a folder each. B replaces a machine with a spare. A copies `secrets/` and pulls.
-The machine is repaired, and A moves the nodes back by docs/deployment.md: `replace`, then reload.
+The machine is repaired, and A moves the nodes back by docs/nodes.md: `replace`, then reload.
 
 Right: the folder is based on the plan in force and the edit is floodwall's own, so the reload goes through, as it does after
 `retire`. With --control A moves them to a fifth address.

@@ -1,6 +1,6 @@
 """A replaced machine's working edge is cleared as soon as the new enforcer connects, though that one's edge carries nothing.
 
-Input: three machines, one with a GoBGP edge, and an operator's rule. That machine is replaced by docs/deployment.md while it
+Input: three machines, one with a GoBGP edge, and an operator's rule. That machine is replaced by docs/nodes.md while it
 still runs. The new machine's GoBGP is not up yet. (It has another port here, since the machines share one loopback.)
 It needs `gobgpd` and `gobgp`, in a network namespace of its own.
 

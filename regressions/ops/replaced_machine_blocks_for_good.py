@@ -1,7 +1,7 @@
 """A machine that was replaced as dead boots again, and puts the filters of ended rules back on its edge for good.
 
 Input: three machines, one with an nftables enforcer, and one rule. That machine dies, which empties its nftables. The operator
-replaces it as docs/deployment.md says, and later withdraws the rule. Then the old machine boots, and its units start its nodes.
+replaces it as docs/nodes.md says, and later withdraws the rule. Then the old machine boots, and its units start its nodes.
 The new machine's edge is simulated here, since both would share one nftables.
 
 Right (P3): an edge in reach of the leader loses its stray filter within 10 s, as a retired enforcer's does. At the least

@@ -1,6 +1,6 @@
 """After the manual's restore, an edge that was added since the backup drops a newer rule's traffic for good.
 
-Input: three machines are backed up. Then an enforcer with an nftables edge is added on a fourth, as docs/deployment.md
+Input: three machines are backed up. Then an enforcer with an nftables edge is added on a fourth, as docs/nodes.md
 says, and an operator adds a rule. The backup is restored by the five steps of docs/backup.md, and every node is started.
 It needs root and `nft`, in a network namespace of its own.
 

@@ -1,7 +1,7 @@
 """`retire` and `reload` are refused as "an older copy" if another operator added the node, however often one pulls.
 
-Input: two operators with a folder each, as docs/first-week.md advises. A adds a collector. B copies `secrets/` and pulls,
-retires that collector and reloads, by docs/deployment.md. When refused, B does what the error says: pull, and again.
+Input: two operators with a folder each, as docs/changes.md advises. A adds a collector. B copies `secrets/` and pulls,
+retires that collector and reloads, by docs/nodes.md. When refused, B does what the error says: pull, and again.
 
 Right: the reload retires it. With --control B retires a collector that `init` made.
 """

@@ -2,7 +2,7 @@
 
 Input: three machines. A second operator has a copy of the folder and a named token. The folder's tokens are renewed as
 docs/keys.md says, and every controller refuses the old one. Then a machine dies, and the second operator, whose
-`secrets/` is from before the renewal, pulls the plan and replaces the machine as docs/deployment.md says.
+`secrets/` is from before the renewal, pulls the plan and replaces the machine as docs/nodes.md says.
 
 Right: a command refuses the stale folder, or the revoked token is still refused by every controller.
 With --control the second folder gets a copy of `secrets/` after the renewal.

@@ -2,7 +2,7 @@
 
 Input: three machines with bundles. Operators A and B each have a copy of the cluster's folder. A rotates one machine's keys
 as docs/keys.md says. Later B pulls, changes a limit, checks and reloads. Then B copies the bundles and restarts that
-machine's enforcer, as docs/configuration.md says.
+machine's enforcer, as docs/changes.md says.
 
 Right: the enforcer is ready again; or one of B's commands fails, and so tells B that B's keys are out of date.
 With --control no key is rotated.

@@ -4,7 +4,7 @@ Input: two operators with a folder each. A connects an nftables edge, adds a rul
 docs/keys.md. B, who has not pulled, renews the tokens too, copies the bundles and restarts the enforcer.
 It needs root and `nft`, in a network namespace of its own.
 
-Right (docs/deployment.md): B's command is refused, since its folder is not based on the plan in force, and the filter stays.
+Right (docs/nodes.md): B's command is refused, since its folder is not based on the plan in force, and the filter stays.
 With --control A does not renew.
 """
 

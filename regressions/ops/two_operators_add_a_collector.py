@@ -1,6 +1,6 @@
 """Two operators who each add a collector get two machines with one name, and windows are `complete` with nothing in them.
 
-Input: A and B each have an up-to-date copy of the folder, and each follows docs/deployment.md at the same time: `add collector
+Input: A and B each have an up-to-date copy of the folder, and each follows docs/nodes.md at the same time: `add collector
 --on HOST`, copy the bundle, start the node, reload. Both are called collector-1. A's reload is taken and B's is refused, so
 B's machine, which has no routers, is in no plan. A's collector gets 100 records a second, and is then killed for 8 s.
 

@@ -1,6 +1,6 @@
 """Adding an enforcer must not hold the rules whose floods are over.
 
-Input: a flood of 3 s. 45 s after it an enforcer is added as docs/deployment.md says: `add`, start the node, `reload`.
+Input: a flood of 3 s. 45 s after it an enforcer is added as docs/nodes.md says: `add`, start the node, `reload`.
 Right: the rule goes 60 to 65 s after its flood. The control adds a collector instead.
 """
 
