@@ -27,6 +27,14 @@ At a worth of 20 the step is from 40 samples a second to 21, which chance often 
 
 Evenly paced, all four are stopped in time at a worth of 20. In the simulator none of the 960 floods passes for 3 s, and the longest leak is 2.1 s. Their mean collateral is 1.6%, as before.
 
+Half the carrier was then played on an idle machine, with 600 changing floods in its scenario in place of 50, and as many fewer of one vector. The commit before the fix and the fix itself took three turns.
+
+| | before | after |
+| --- | --- | --- |
+| leaks of over 3 s | 2, 2, 6 | 0, 0, 0 |
+| the longest (s) | 6.1, 8.0, 8.3 | 2.7, 2.1, 0.9 |
+| the cluster's cores | 14.8 (on a disturbed host), 13.2, 13.1 | 13.4, 13.7, 13.3 |
+
 ## What was tried
 
 | option | result |
@@ -45,6 +53,24 @@ The first run of the fix in the simulator gained nothing, because its routers di
 | --- | --- | --- |
 | Behind hidden drops, a flood that has changed, and new traffic beside one that has not. | The rest has the deadline of a new flood of its own size. The same holds if the dropped packets and bytes change by less than a tenth. | `behind_hidden_drops_the_rest_is_stopped_as_soon_as_a_new_flood_of_its_size` |
 | The rest of a flood, and a service that begins near the limit just as the flood changes. | It is dropped. A service that brought its host to 0.85 times the limit was hit in 85 of 100 runs then, in 6 if a second lay between the two, and in 1 of 500 from 1.5 s on. | `the_rest_of_a_flood_that_has_changed_is_stopped_within_3_s` |
+
+## Real packets
+
+`SEED=6403` behind pmacct was late in 3 of 4 runs before the fix, and in none of 12 after it. These runs of `matches/random_floods_are_stopped` had `IN_TIME=1` and new seeds, on a busy machine. The first four were played just before the fix took its last form.
+
+| exporter | seed | over the limit after 3 s, of 40 | the last second over it began at |
+| --- | --- | --- | --- |
+| softflowd, unsampled | 7101 | 0 | 0.38 s |
+| softflowd, 1 in 3 | 7102 | 0 | 0.80 s |
+| pmacct's IPFIX | 7103 | 0 | 1.37 s |
+| pmacct's sFlow | 7104 | 0 | 0.20 s |
+| softflowd, unsampled | 7201 | 0 | 0.95 s |
+| softflowd, 1 in 3 | 7202 | 0 | 0.96 s |
+| pmacct's IPFIX | 7203 | 0 | 1.67 s |
+| pmacct's IPFIX | 7204 | **1** | 22.55 s |
+| pmacct's sFlow | 7205 | 0 | 0.80 s |
+
+The late one had not changed. A third of that first flood imitates the service, and its first filter [spares that](mimics-and-first-filters.md), so 1.0 to 1.1 times the limit passes. Two more runs gave 6.9 and 26.4 s. `SEED=1` behind softflowd has such a flood too, which took 6.7 to 7.2 s in four runs. At 75976981, which did not yet spare mimics, one run of each seed took 1.5 and 0.4 s.
 
 ## First matches at a worth of 20
 
