@@ -1,14 +1,17 @@
 //! What the counting lane costs for each record, in one collector and in one replica of every shard, with no
-//! sockets. `sketch_costs [RECORDS_A_SECOND [LONGEST_FLOW_S [CUSTOMERS [VICTIM_SHARE]]]]`
+//! sockets. `sketch_costs [RECORDS_A_SECOND [LONGEST_FLOW_S [CUSTOMERS [VICTIM_SHARE [LINKS]]]]]`
 //!
 //! The load follows the carrier's: Zipf over 400 addresses a customer, a tenth IPv6, four sampling rates, and flows of
 //! up to a second. With a longest flow, a fifth of the flow records last up to that. A replica gets 60 such collectors.
+//! Every record enters by one of the links, if there are any. A router has 500.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use floodwall_model::{Class, Plans, Time};
-use floodwall_sketch::{Breakdown, By, Question, Sample, Scope, Sketch, Sketcher, Snapshot};
+use floodwall_model::routers::Router;
+use floodwall_model::{Class, Headers, Interface, Plan, Plans, Time};
+use floodwall_sketch::{Breakdown, By, Question, Sample, Scope, Sketch, Sketchers, Snapshot};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -19,16 +22,25 @@ const START: i64 = 1_800_000_000;
 const SHARDS: u16 = 4;
 const COLLECTORS: usize = 60;
 const MEASURED: i64 = 32;
+const RECORDS_A_DATAGRAM: usize = 30;
+const LINKS_A_ROUTER: u32 = 500;
 
 fn main() {
     let argument = |at, default: f64| std::env::args().nth(at).map_or(default, |text| text.parse().unwrap());
     let (rate, longest, customers) =
         (argument(1, 2e5) as i64, argument(2, 0.0) as i64, argument(3, 5e3) as u32);
-    let victim_share = argument(4, 0.4);
+    let (victim_share, links) = (argument(4, 0.4), argument(5, 0.0) as u32);
+    let (routers, indexes) = (links.div_ceil(LINKS_A_ROUTER), 1..=links.clamp(1, LINKS_A_ROUTER));
+    let router = |number: u32| IpAddr::from(Ipv4Addr::from_bits((10 << 24) + number));
     let v4 = |customer: u32, host: u32| Ipv4Addr::from_bits((16 << 24) + customer * 512 + host);
     let v6 = |customer: u32, low: u128| Ipv6Addr::from_bits(0x3fff << 112 | u128::from(customer) << 84 | low);
     let prefixes = (0..customers).flat_map(|n| [format!("{}/23", v4(n, 0)), format!("{}/44", v6(n, 0))]);
-    let (plan, mut rng) = (common::plan(prefixes, SHARDS), SmallRng::seed_from_u64(1));
+    let mut plan = Plan::clone(&common::plan(prefixes, SHARDS));
+    let link = |index| (index, Interface { name: "link".into(), speed: Some(1 << 30) });
+    let with_links =
+        |number| Router { interfaces: indexes.clone().map(link).collect(), ..Router::new(router(number)) };
+    plan.policy.exporters.routers = Vec::from_iter((0..routers).map(with_links)).into();
+    let (plan, mut rng) = (Arc::new(plan), SmallRng::seed_from_u64(1));
     let mut draw = |now: Time, is_long: bool| {
         let is_v6 = rng.random_bool(0.1);
         let hosts = customers * if is_v6 { 40 } else { 360 };
@@ -53,10 +65,12 @@ fn main() {
         };
         let (packets, rate) = (rng.random_range(1..=4), [500, 1000, 2000, 4096][now.0 as usize % 4]);
         let bytes = packets * rng.random_range(60..1500);
-        Sample { class, rate, ..common::sample(dst, now.plus_ms(-ms), now, packets, bytes) }
+        let shape =
+            Headers { interface: Some(rng.random_range(indexes.clone())), ..Headers::default() }.into();
+        Sample { class, rate, shape, ..common::sample(dst, now.plus_ms(-ms), now, packets, bytes) }
     };
 
-    let (mut sketcher, mut sketches) = (Sketcher::new(Plans::new(plan.clone())), Vec::new());
+    let (mut sketcher, mut sketches) = (Sketchers::new(Plans::new(plan.clone())), Vec::new());
     let (mut logging, mut sketching, mut bytes) = (Duration::ZERO, Duration::ZERO, 0);
     let warm_up = 2 * longest.min(200) + 4;
     for tick in 0..20 * (warm_up + MEASURED) {
@@ -64,9 +78,11 @@ fn main() {
         let samples: Vec<_> =
             (0..rate / 20).map(|n| draw(now.plus_ms(n * 1000 / rate), longest > 0)).collect();
         let began = Instant::now();
-        samples.iter().for_each(|sample| sketcher.add(sample));
+        for (datagram, number) in samples.chunks(RECORDS_A_DATAGRAM).zip((0..routers.max(1)).cycle()) {
+            sketcher.add(router(number), datagram);
+        }
         let logged = began.elapsed();
-        let taken = sketcher.take(now.plus_ms(-300).epoch() - 1, now.epoch() - longest - 3);
+        let taken = Vec::from_iter(sketcher.take(now.plus_ms(-300).epoch() - 1, now.epoch() - longest - 3));
         if tick >= 20 * warm_up {
             (logging, sketching) = (logging + logged, sketching + began.elapsed() - logged);
             bytes += taken.iter().map(|(_, sketch)| sketch.size()).sum::<usize>();

@@ -175,7 +175,7 @@ impl Described {
     /// How far the shares can be trusted.
     pub fn caveat(&self, moment: impl Fn(Time) -> String) -> String {
         let lack = if self.complete { "" } else { " Some routers' traffic may be missing from them." };
-        format!("Shares are of the flood's packets at {}, {}.{lack}", moment(self.at), self.precision())
+        format!("Shares are of the packets at {}, {}.{lack}", moment(self.at), self.precision())
     }
 
     pub fn precision(&self) -> String {
