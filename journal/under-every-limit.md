@@ -35,7 +35,19 @@ A customer's token got a 503 for a minute after it gained addresses. That made a
 
 A close states what its stream's sketches have carried. With the customers' total alone, a lost delta that held only a link's traffic to nobody would have left the window complete, so links are in that sum too.
 
-With 20,000 links at 29,000 records a second, the nodes together went from 55% of a core to 64%. The leader took 3 points of that for reading every link twice a second, and the replica that answers it 3.
+With 20,000 links at 29,000 records a second, the nodes together went from 55% of a core to 64%. The leader took 3 points of that for reading every link twice a second, and the replica that answers it 3. That is a cost for each link and not for each record, and it is over the aim of 5% on so small a cluster.
+
+The example `sketch_costs` times the counting lane alone, in a release build, at 200,000 records a second. These are the medians of three turns on a busy machine, in nanoseconds a record. A whole cluster spends about 1,500.
+
+| links that one collector hears | collector | each replica |
+| --- | --- | --- |
+| the code before links | 44 | 4 |
+| none | 51 | 3 |
+| 20 | 59 | 3 |
+| 500 | 62 | 4 |
+| 20,000 | 152 | 31 |
+
+The first two rows' turns ranged from 43 to 52 and from 31 to 51, so they cannot be told apart.
 
 Counters from sFlow were not used. Flow export has none, and they come 20 s apart.
 
@@ -63,6 +75,12 @@ A median keeps up to 512 values of two bytes. An idle customer's minutes count a
 The minute before an alert was left out at first, as its flood may have begun there. A new leader then found only four minutes where the last had had five, ended the alert, and learned the flood. Now every leader leaves out the same minutes.
 
 Over 15 simulated days of 150 customers, with peaks of up to six times the trough, weekends, growth, partial hours and unsaved ones, all 97 floods of ten times the usual were flagged within two minutes, and nothing else was. That leaves out the first day, whose baseline knows nothing of the hour. On real processes the 1.8 Gbit/s of NTP was flagged 7 s after its first minute, and the alert outlived its leader.
+
+## Many warnings at once
+
+With both settings on for 50,000 customers, judging took the leader about 0.4 s of processor time a minute. A `warn_at` of 1% then raised 31,000 warnings. A customer's unusual minute was still flagged 7 s after its end, and a flood at twice its limit was blocked 0.83 s after it was ordered, which includes up to 0.3 s until the exporter read that order.
+
+That run showed three faults. Lists went by id, so the one unusual customer stood among 31,000 mild warnings. One bound of 50,000 served all kinds, so mild ones could have kept a full link's out. And a finding with no room would have been put in the log again every two seconds. Now each kind has a rank, which orders the lists and gives the graver kinds more room, and the leader offers only what has room.
 
 ## What remains
 

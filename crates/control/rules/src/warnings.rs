@@ -3,6 +3,7 @@
 //! The leader finds them in the counts. None is a flood that was proved, so none has evidence, an attack's record or an
 //! incident, and none passes through the code that makes rules.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,9 +15,10 @@ use serde::{Deserialize, Serialize};
 use crate::journal::Journal;
 use crate::{Change, Description, EndedBy, Ending, EventKind, Origin, Rule, Unblocked};
 
-/// The most such alerts at once.
-const MOST: usize = 50_000;
-/// Ended ones are remembered for a month, up to as many as may stand.
+/// By rank, a warning is raised only while fewer stand than this. So no number of milder ones keeps a graver one out.
+const MOST: [usize; 3] = [120_000, 100_000, 50_000];
+/// Ended ones are remembered for a month, up to so many.
+const MOST_REMEMBERED: usize = 50_000;
 const REMEMBERED_SECONDS: Epoch = 31 * 86_400;
 
 /// What a warning is about. Each has at most one at a time.
@@ -36,6 +38,15 @@ impl Concern {
             Self::Link(_) => "link",
             Self::Unusual(_) => "unusual",
             Self::NearLimit(_) => "near_limit",
+        }
+    }
+
+    /// The gravest kind's is 0.
+    fn rank(&self) -> usize {
+        match self {
+            Self::Link(_) => 0,
+            Self::Unusual(_) => 1,
+            Self::NearLimit(_) => 2,
         }
     }
 }
@@ -58,6 +69,12 @@ pub struct Warning {
 }
 
 impl Warning {
+    /// Sorts the gravest kind first, and within a kind the warning that is furthest over its reference.
+    pub fn place(&self) -> impl Ord + use<> {
+        let load = (u128::from(self.measured) << 32) / u128::from(self.reference.max(1));
+        (self.concern.rank(), Reverse(load))
+    }
+
     /// One line, with the operator's own names in it.
     pub fn words(&self) -> String {
         let [measured, reference] = [self.measured, self.reference]
@@ -114,6 +131,11 @@ impl Warnings {
         self.alerts.get(self.ids.get(concern)?)
     }
 
+    /// How many more of a concern's kind can be raised.
+    pub fn room_for(&self, concern: &Concern) -> usize {
+        MOST[concern.rank()].saturating_sub(self.alerts.len())
+    }
+
     /// Whose traffic was unusual in any of some seconds, and when.
     pub fn unusual_in(&self, seconds: Range<Epoch>) -> impl Iterator<Item = (&str, Range<Epoch>)> {
         let ended = self.were_unusual.iter().map(|(name, it)| (&**name, it.clone()));
@@ -136,7 +158,7 @@ impl Warnings {
     fn find(&mut self, finding: &Finding, at: Time, raised: &mut u64) -> Option<(EventKind, Arc<Rule>)> {
         let Finding { warning, target, customer, description } = finding.clone();
         let is_new = !self.ids.contains_key(&warning.concern);
-        if is_new && self.alerts.len() < MOST {
+        if is_new && self.room_for(&warning.concern) > 0 {
             *raised += 1;
             let filter =
                 Filter { classes: ClassSet::NONE, ..Filter::dropping(format!("a{raised}").into(), target) };
@@ -161,7 +183,7 @@ impl Warnings {
         self.were_unusual.extend(unusual_seconds(&alert, at.epoch()).map(|(name, it)| (name.into(), it)));
         let is_old = |it: &Range<Epoch>| it.end < at.epoch() - REMEMBERED_SECONDS;
         let excess = self.were_unusual.partition_point(|(_, it)| is_old(it));
-        self.were_unusual.drain(..excess.max(self.were_unusual.len().saturating_sub(MOST)));
+        self.were_unusual.drain(..excess.max(self.were_unusual.len().saturating_sub(MOST_REMEMBERED)));
         alert.note(at, Change::Ended(by.clone()));
         alert.ending = Some(Ending { at, by: by.clone(), version: 0 });
         Some((EventKind::End, alert.into()))

@@ -60,12 +60,15 @@ impl Episodes {
             };
             Some(WarningNews::Ended(alert.id().clone(), by))
         });
+        let mut raised = 0;
         let found = self.0.iter().filter_map(|(concern, (finding, calm))| {
             let finding =
                 finding.as_ref().filter(|it| *calm < CALM_MINUTES && is_watched(concern, &it.customer))?;
             let told = warnings.of(concern).and_then(|it| it.warning.as_ref());
-            told.is_none_or(|it| it.at < finding.warning.at)
-                .then(|| WarningNews::Found(finding.clone().into()))
+            // One that has no room would be put in the log again in every round.
+            let is_due = told.map_or(raised < warnings.room_for(concern), |it| it.at < finding.warning.at);
+            raised += usize::from(is_due && told.is_none());
+            is_due.then(|| WarningNews::Found(finding.clone().into()))
         });
         // An alert for a row's former owner must end before its next owner's can begin.
         ends.chain(found).collect()

@@ -81,9 +81,9 @@ impl World {
     }
 
     /// A new leader judges some seconds, having first gone through the ten minutes before. With `has_peaks`, each customer's traffic
-    /// is one host's.
-    fn lead(&mut self, seconds: Range<Epoch>, has_peaks: bool) {
-        let mut judge = Judge::default();
+    /// is one host's. Returns how much news it put in the log.
+    fn lead(&mut self, seconds: Range<Epoch>, has_peaks: bool) -> usize {
+        let (mut judge, mut offered) = (Judge::default(), 0);
         let tenure =
             |name: &str| Tenure { since: self.joined[name.parse::<usize>().unwrap()], known_from: 0 };
         judge.set_plan(&self.plan, tenure);
@@ -103,10 +103,12 @@ impl World {
             judge.prepare(start, self).now_or_never().unwrap().unwrap();
             judge.judge(&minute, &peaks, &self.plan, self.ledger.warnings());
             if start >= seconds.start {
-                let news = Command::Warn(judge.news(&self.plan, self.ledger.warnings()));
-                self.ledger.apply(&news, Time::start_of(start + 60), &self.plan).unwrap();
+                let news = judge.news(&self.plan, self.ledger.warnings());
+                offered += news.len();
+                self.ledger.apply(&Command::Warn(news), Time::start_of(start + 60), &self.plan).unwrap();
             }
         }
+        offered
     }
 
     /// Each with its customer, and the end of the minute that caused it.
@@ -184,7 +186,7 @@ fn a_baseline_needs_five_minutes_and_never_learns_the_flood_however_long_it_last
     let mut world = World::new(1, 4 * HOUR, flood(300));
     [0..HOUR, HOUR..3 * HOUR + 420, 3 * HOUR + 420..4 * HOUR]
         .into_iter()
-        .for_each(|it| world.lead(it, false));
+        .for_each(|it| _ = world.lead(it, false));
     assert_eq!(world.starts_and_ends(), [[6], [190]]);
 
     let mut too_early = World::new(1, 300, flood(240));
@@ -235,7 +237,7 @@ fn a_row_is_near_its_limit_after_five_minutes_of_ten_and_until_five_calm_ones() 
             HOUR,
             |_, at| if passes.contains(&(at / 60)) { 1450.0 * MEGABIT } else { 1350.0 * MEGABIT },
         );
-    [0..2100, 2100..HOUR].into_iter().for_each(|seconds| world.lead(seconds, true));
+    [0..2100, 2100..HOUR].into_iter().for_each(|seconds| _ = world.lead(seconds, true));
     assert_eq!(world.starts_and_ends(), [[40], [50]]);
     let ended = world.ledger.history().next().unwrap();
     assert!(
@@ -246,4 +248,19 @@ fn a_row_is_near_its_limit_after_five_minutes_of_ten_and_until_five_calm_ones() 
             .words()
             .ends_with("1.45 Gbps, which is 72% of its host_bps of 2.00 Gbps")
     );
+}
+
+#[test]
+fn more_rows_near_a_limit_than_have_room_keep_out_no_unusual_customer_and_are_listed_after_it() {
+    let mut world = World::new(50_010, 420, |customer, at| match (customer, at) {
+        (50_009, ..360) => 50.0 * MEGABIT,
+        (50_009, _) => 500.0 * MEGABIT,
+        _ => 1450.0 * MEGABIT + customer as f64 * 1e3,
+    });
+    let offered = world.lead(0..420, true);
+    let mut all = Vec::from_iter(world.ledger.warnings().all().flat_map(|it| &it.warning));
+    all.sort_by_cached_key(|it| it.place());
+    assert_eq!((all.len(), offered), (50_001, 3 * 50_000 + 1));
+    assert_eq!(all[0].concern, Concern::Unusual("50009".into()));
+    assert!(all[1..].is_sorted_by_key(|it| std::cmp::Reverse(it.measured)));
 }

@@ -154,7 +154,7 @@ pub(super) struct AlertFilters {
     kind: Option<String>,
 }
 
-/// The floods that are going on and not blocked, and then the warnings of trouble that is under every limit.
+/// The floods that are going on and not blocked, and then the warnings of trouble that is under every limit, the gravest first.
 #[utoipa::path(get, path = "/alerts", tag = "rules", params(AlertFilters), responses((status = OK, body = Alerts)))]
 pub(super) async fn alerts(
     State(api): State<Api>,
@@ -175,9 +175,9 @@ pub(super) async fn alerts(
     floods.retain(|alert| is_wanted(alert));
     floods.truncate(most);
     let mut alerts = show_alerts(&api, &floods).await;
-    alerts.extend(
-        warnings.all().filter(|it| is_wanted(it)).take(most - floods.len()).map(|it| Rule::recorded(it)),
-    );
+    let mut warnings = Vec::from_iter(warnings.all().filter(|it| is_wanted(it)));
+    warnings.sort_by_cached_key(|alert| alert.warning.as_ref().map(|it| it.place()));
+    alerts.extend(warnings.into_iter().take(most - floods.len()).map(|it| Rule::recorded(it)));
     Ok(Json(Alerts { alerts }))
 }
 
