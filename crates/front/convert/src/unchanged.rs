@@ -14,6 +14,8 @@ const DISUSED: &[[&str; 2]] = &[
     ["worst", "is_paged"],
     // It has moved to the registry.
     ["reused_from", "given_at"],
+    // The blocks of 0.3.0 become 0.7.0's sketches by way of today's, and have no links.
+    ["links", "families"],
 ];
 
 /// A value whose fields and variants have kept their names. Their order may have changed, and a new field gets its
