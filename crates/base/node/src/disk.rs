@@ -41,12 +41,19 @@ pub struct Converter {
 /// A piece of blocking work.
 pub type Job = Box<dyn FnOnce() + Send>;
 
+/// A database's length and its bytes, as they were at one moment. Reading blocks.
+pub type Image = (u64, Box<dyn std::io::Read + Send>);
+
 /// The disk seam.
 pub trait Storage: Send + Sync {
     /// Opens a database, or creates it. Blocks.
     fn create(&self, name: &str, builder: &Builder) -> Result<Database, DatabaseError>;
     /// A database's file, which will only be read. Blocks.
     fn peek(&self, name: &str) -> Result<Box<dyn StorageBackend>, DatabaseError>;
+    /// An image of a database that may be in use. Blocks.
+    fn image(&self, _name: &str) -> std::io::Result<Image> {
+        Err(std::io::ErrorKind::Unsupported.into())
+    }
     /// Moves a database out of the way, so that the next `create` makes a new one. Blocks.
     fn set_aside(&self, name: &str) -> std::io::Result<()>;
     /// The file that was last set aside under this name, which will only be read. Blocks.
@@ -215,6 +222,11 @@ impl Disk {
     pub async fn peek_aside(&self, name: &str) -> Option<Box<dyn StorageBackend>> {
         let (storage, name) = (self.storage.clone(), name.to_owned());
         self.offload(move || storage.peek_aside(&name).ok()).await
+    }
+
+    /// See [`Storage::image`]. Blocks.
+    pub fn image(&self, name: &str) -> std::io::Result<Image> {
+        self.storage.image(name)
     }
 
     pub async fn free_bytes(&self) -> u64 {

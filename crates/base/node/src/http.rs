@@ -45,9 +45,10 @@ pub enum ServeError {
     Credentials(#[from] CertError),
 }
 
-/// Starts serving `routes`, `/healthz` and `/metrics`, and returns once the port is bound.
+/// Starts serving `routes`, `/healthz` and `/metrics`. `listen` gives a listener that does not block.
 pub async fn serve(
     address: SocketAddr,
+    listen: impl FnOnce(SocketAddr) -> io::Result<std::net::TcpListener>,
     credentials: &Credentials,
     monitor: Monitor,
     scrapers: impl Scrapers,
@@ -58,7 +59,9 @@ pub async fn serve(
         .route("/metrics", get(metrics).with_state((monitor.clone(), scrapers)))
         .with_state(monitor)
         .merge(routes);
-    let tcp = TcpListener::bind(address).await.map_err(|source| ServeError::Listen { address, source })?;
+    let tcp = listen(address)
+        .and_then(TcpListener::from_std)
+        .map_err(|source| ServeError::Listen { address, source })?;
     let tls = (!address.ip().is_loopback()).then(|| credentials.https_server()).transpose()?;
     tokio::spawn(accept(tcp, tls.map(|config| Arc::new(config).into()), app, MAX_CONNECTIONS));
     Ok(())

@@ -18,13 +18,14 @@ mod scratch;
 pub mod stamp;
 mod time;
 mod tokens;
+mod upgrades;
 mod uplink;
 
 use floodwall_model::{Lineage, Member, NodeName};
 use rand::rngs::StdRng;
 
 pub use clock::{Arrivals, Clock};
-pub use disk::{ARCHIVE, Disk, DiskError, Offloaded, ReopeningDatabase, guarded, is_guarded};
+pub use disk::{ARCHIVE, Disk, DiskError, Image, Offloaded, ReopeningDatabase, guarded, is_guarded};
 pub use downlink::{Downlink, NodeHealth, Roster};
 pub use monitor::Monitor;
 pub use net::{Event, Frame, Inbox, Net, Peer, Stranger};
@@ -32,6 +33,7 @@ pub use pages::{Leaf, Pages};
 pub use plans::AwaitedPlans;
 pub use rules::{RuleChanges, RuleFeed, RuleSet};
 pub use tokens::Tokens;
+pub use upgrades::{Notes, Upgrades};
 pub use uplink::{Input, Uplink};
 
 /// What the maker of an [`Env`] implements. Roles have no use for it.

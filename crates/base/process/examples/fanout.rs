@@ -41,14 +41,18 @@ fn main() {
     let senders: Vec<_> = (0..senders).map(|index| member(Role::Controller, index)).collect();
     let receivers: Vec<_> = (0..receivers).map(|index| member(Role::Enforcer, index)).collect();
     let (authority, folder) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
+    let handover = process::Handover::fresh().unwrap();
     let start = |me: &Member, members: &[Member]| {
-        process::start(Settings {
-            me: me.clone(),
-            members: members.to_vec(),
-            credentials: authority.issue(me, &[]).unwrap(),
-            data_dir: folder.path().join(&*me.name),
-            peer_listen: (me.role != Role::Collector).then(|| me.peer.parse().unwrap()),
-        })
+        process::start(
+            Settings {
+                me: me.clone(),
+                members: members.to_vec(),
+                credentials: authority.issue(me, &[]).unwrap(),
+                data_dir: folder.path().join(&*me.name),
+                peer_listen: (me.role != Role::Collector).then(|| me.peer.parse().unwrap()),
+            },
+            &handover,
+        )
     };
 
     std::thread::scope(|scope| {
@@ -73,7 +77,7 @@ fn run<T>(role: Role, node: impl Future<Output = T>) -> T {
         result = Some(node.await);
         std::io::Result::Ok(())
     };
-    process::block_on(role, keep, async {}).unwrap();
+    process::block_on(role, keep, std::future::pending(), async {}).unwrap();
     result.expect("the run was not interrupted")
 }
 

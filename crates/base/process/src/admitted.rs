@@ -4,9 +4,8 @@
 //! replaced or retired. That machine could then connect, or even be the controller that supplies the plan. So a
 //! node writes down its peers whenever a plan changes them, and starts from what both sources allow.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use floodwall_model::{Lineage, Member, Role};
 use serde::{Deserialize, Serialize};
@@ -60,14 +59,5 @@ pub(crate) async fn keep(mut admitted: watch::Receiver<Option<Admitted>>, path: 
 }
 
 fn write(admitted: Admitted, path: &Path) -> io::Result<()> {
-    let bytes = serde_json::to_vec(&Stored::V1(admitted))?;
-    if fs::read(path).is_ok_and(|stored| stored == bytes) {
-        return Ok(());
-    }
-    let draft = path.with_added_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(&bytes)?;
-    file.sync_all()?;
-    fs::rename(draft, path)?;
-    path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+    crate::folder::replace(path, &serde_json::to_vec(&Stored::V1(admitted))?)
 }

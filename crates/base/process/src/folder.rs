@@ -1,20 +1,22 @@
 //! A node's data folder.
 
 use std::cell::Cell;
-use std::fs::{DirBuilder, File, TryLockError};
-use std::io;
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 
 use redb::backends::FileBackend;
 use redb::{Builder, Database, DatabaseError, StorageBackend};
 use tokio::runtime::Runtime;
 
+use super::image::{Imaged, Readers};
 use super::{BLOCKING_THREADS, StartError};
-use floodwall_node::ARCHIVE;
 use floodwall_node::seam::{Job, Storage};
+use floodwall_node::{ARCHIVE, Image};
 
 /// A process that has just been killed holds its lock until the kernel has torn it down.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
@@ -25,6 +27,8 @@ pub(crate) struct Folder {
     path: PathBuf,
     /// The folder itself, locked.
     handle: File,
+    /// By database.
+    readers: Mutex<BTreeMap<String, Readers>>,
 }
 
 impl Folder {
@@ -37,7 +41,7 @@ impl Folder {
             match handle.try_lock() {
                 Ok(()) => {
                     suspect_on_panic(path.clone());
-                    return Ok(Self { path, handle });
+                    return Ok(Self { path, handle, readers: Mutex::default() });
                 }
                 Err(TryLockError::Error(error)) => return Err(failed(error)),
                 Err(_) if tokio::time::Instant::now() >= give_up => return Err(StartError::InUse(path)),
@@ -45,6 +49,29 @@ impl Folder {
             }
         }
     }
+
+    fn readers(&self, name: &str) -> Readers {
+        self.readers.lock().unwrap().entry(name.into()).or_default().clone()
+    }
+}
+
+/// The names of the databases in a data folder.
+pub fn databases(folder: &Path) -> io::Result<Vec<String>> {
+    let name_of = |file: fs::DirEntry| Some(file.file_name().to_str()?.strip_suffix(".redb")?.to_owned());
+    fs::read_dir(folder)?.filter_map(|file| file.map(name_of).transpose()).collect()
+}
+
+/// Gives a small file new contents, whole or not at all.
+pub(crate) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    if fs::read(path).is_ok_and(|stored| stored == bytes) {
+        return Ok(());
+    }
+    let draft = path.with_added_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }
 
 thread_local! {
@@ -61,7 +88,7 @@ fn suspect_on_panic(folder: PathBuf) {
             eprintln!("{} is damaged; setting it aside", database.display());
             _ = set_aside(&database);
         } else {
-            let files = std::fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
+            let files = fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
             for database in files.filter(|file| file.extension().is_some_and(|extension| extension == "redb"))
             {
                 _ = File::create(database.with_extension("suspect"));
@@ -72,18 +99,19 @@ fn suspect_on_panic(folder: PathBuf) {
 }
 
 fn set_aside(database: &Path) -> io::Result<()> {
-    std::fs::rename(database, database.with_extension("damaged"))
+    fs::rename(database, database.with_extension("damaged"))
 }
 
-fn open(name: &str, path: &Path, builder: &Builder) -> Result<Database, DatabaseError> {
-    let (mut database, suspect) = (builder.create(path)?, path.with_extension("suspect"));
+fn open(name: &str, path: &Path, builder: &Builder, readers: Readers) -> Result<Database, DatabaseError> {
+    let (mut database, suspect) =
+        (builder.create_with_backend(Imaged::open(path, readers)?)?, path.with_extension("suspect"));
     let is_suspect = suspect.try_exists()?;
     // redb verifies no checksum in a file that was closed cleanly, so a flipped bit could move a rule.
     if is_suspect || name != ARCHIVE {
         database.check_integrity()?;
     }
     if is_suspect {
-        std::fs::remove_file(suspect)?;
+        fs::remove_file(suspect)?;
     }
     Ok(database)
 }
@@ -106,20 +134,26 @@ impl Storage for Folder {
         let path = self.path.join(format!("{name}.redb"));
         if path.try_exists()? {
             OPENING.set(Some(path.clone()));
-            let opened = open(name, &path, builder);
+            let opened = open(name, &path, builder, self.readers(name));
             OPENING.take();
             return opened;
         }
         let draft = path.with_extension("new");
         File::create(&draft)?;
-        let database = builder.create(&draft)?;
-        std::fs::rename(draft, path)?;
+        let database = builder.create_with_backend(Imaged::open(&draft, self.readers(name))?)?;
+        fs::rename(draft, path)?;
         self.handle.sync_all()?;
         Ok(database)
     }
 
     fn peek(&self, name: &str) -> Result<Box<dyn StorageBackend>, DatabaseError> {
         Ok(Box::new(FileBackend::new(File::open(self.path.join(format!("{name}.redb")))?)))
+    }
+
+    fn image(&self, name: &str) -> io::Result<Image> {
+        let path = self.path.join(format!("{name}.redb"));
+        let (length, image) = self.readers(name).image(&path, tempfile::tempfile_in(&self.path)?)?;
+        Ok((length, Box::new(image)))
     }
 
     fn set_aside(&self, name: &str) -> std::io::Result<()> {
@@ -203,10 +237,10 @@ mod tests {
             transaction.commit().unwrap();
         }
         for rotten in ["rotten", ARCHIVE].map(|name| place.path().join(format!("{name}.redb"))) {
-            let mut file = std::fs::read(&rotten).unwrap();
+            let mut file = fs::read(&rotten).unwrap();
             let at = file.windows(6).position(|bytes| bytes == b"intact").unwrap();
             file[at] ^= 1;
-            std::fs::write(rotten, file).unwrap();
+            fs::write(rotten, file).unwrap();
         }
         let is_refused = |name| {
             let opened = folder.create(name, &Builder::new()).map_err(redb::Error::from);
@@ -228,11 +262,11 @@ mod tests {
         let folder = Folder::lock(place.path().into()).await.unwrap();
         let path = place.path().join("rotten.redb");
         drop(folder.create("rotten", &Builder::new()).unwrap());
-        let sound = std::fs::read(&path).unwrap();
+        let sound = fs::read(&path).unwrap();
         let panics_with_a_flip = |at: usize| {
             let mut file = sound.clone();
             file[at] ^= 0x40;
-            std::fs::write(&path, file).unwrap();
+            fs::write(&path, file).unwrap();
             std::panic::catch_unwind(|| drop(folder.create("rotten", &Builder::new()))).is_err()
         };
         assert!((0..sound.len()).filter(|at| sound[*at] != 0).any(panics_with_a_flip));
@@ -249,11 +283,11 @@ mod tests {
             floodwall_node::Disk::new(std::sync::Arc::new(Folder::lock(place.path().into()).await.unwrap()));
         let path = place.path().join("rotten.redb");
         drop(disk.open("rotten", 1).await.unwrap());
-        let sound = std::fs::read(&path).unwrap();
+        let sound = fs::read(&path).unwrap();
         for at in (0..sound.len()).step_by(4096).filter(|at| sound[*at] != 0) {
             let mut file = sound.clone();
             file[at..at + 4096].fill(0);
-            std::fs::write(&path, file).unwrap();
+            fs::write(&path, file).unwrap();
             // A job that has panicked never answers.
             let loaded =
                 tokio::time::timeout(Duration::from_secs(60), disk.load("rotten", 1, |_| Ok(()))).await;

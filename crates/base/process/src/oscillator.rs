@@ -21,8 +21,10 @@ pub(crate) struct Machine {
 }
 
 impl Machine {
-    pub(crate) fn start(node: &str) -> Arc<Self> {
-        let machine = Arc::new(Self { origin: Instant::now(), skew_us: AtomicI64::new(0) });
+    /// Its monotonic time counts from the moment at which [`system_us`] gave `origin_us`.
+    pub(crate) fn start(node: &str, origin_us: i64) -> Arc<Self> {
+        let origin = Instant::now() - Duration::from_micros((system_us() - origin_us).unsigned_abs());
+        let machine = Arc::new(Self { origin, skew_us: AtomicI64::new(0) });
         if let Some(folder) = std::env::var_os(SKEW_VARIABLE) {
             let file = PathBuf::from(folder).join(node);
             machine.read_skew(&file);
@@ -64,6 +66,10 @@ impl Oscillator for Machine {
     fn worked(&self) -> i64 {
         read_us(ClockId::ThreadCPUTime)
     }
+}
+
+pub(crate) fn system_us() -> i64 {
+    read_us(ClockId::Monotonic)
 }
 
 fn read_us(clock: ClockId) -> i64 {

@@ -1,20 +1,19 @@
 //! Connections between nodes: TCP under mutual TLS.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::BufReader;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::rustls::{self, AlertDescription, CommonState};
 use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector};
 
 use floodwall_keys::{CertError, Credentials};
-use floodwall_node::Peer;
 use floodwall_node::seam::{Dial, Dialling, Lobby, Mesh, Verified};
+use floodwall_node::{Peer, Upgrades};
 
 use crate::names::Names;
 
@@ -22,7 +21,6 @@ use crate::names::Names;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_HANDSHAKES: usize = 1024;
-const BACKLOG: u32 = 4096;
 /// The kernel holds no more unsent bytes than this, so an urgent message waits behind little bulk.
 const UNSENT_BYTES: u32 = 64 << 10;
 /// rustls alone would ask the kernel for 4 KiB at a time.
@@ -30,7 +28,10 @@ const READ_BUFFER: usize = 16 << 10;
 /// A dialler offers its name after this as a second protocol, so that it can be named even if it has another authority.
 const CALLER: &str = "node/";
 
-/// Peers agree on the wire format's version as their application protocol, or the handshake fails.
+/// The protocol that is left if two nodes share no other. In it they only exchange refusals. It never changes.
+const REFUSALS: &[u8] = b"floodwall/refusal";
+
+/// Peers agree on the wire format's version as their application protocol.
 fn protocol() -> Vec<u8> {
     format!("floodwall/{}", floodwall_wire::VERSION).into_bytes()
 }
@@ -38,14 +39,15 @@ fn protocol() -> Vec<u8> {
 pub(crate) struct Dialler {
     tls: TlsConnector,
     names: Names,
+    upgrades: Upgrades,
 }
 
 impl Dialler {
-    pub(crate) fn new(credentials: &Credentials) -> Result<Self, CertError> {
+    pub(crate) fn new(credentials: &Credentials, upgrades: Upgrades) -> Result<Self, CertError> {
         let mut config = credentials.peer_client()?;
         let name = credentials.holder()?.map(|holder| format!("{CALLER}{}", holder.name).into_bytes());
-        config.alpn_protocols = [protocol()].into_iter().chain(name).collect();
-        Ok(Self { tls: Arc::new(config).into(), names: Names::default() })
+        config.alpn_protocols = [protocol(), REFUSALS.into()].into_iter().chain(name).collect();
+        Ok(Self { tls: Arc::new(config).into(), names: Names::default(), upgrades })
     }
 
     async fn connect(&self, address: &str) -> io::Result<TcpStream> {
@@ -68,6 +70,10 @@ impl Dial for Dialler {
         true
     }
 
+    fn upgrades(&self) -> Upgrades {
+        self.upgrades.clone()
+    }
+
     fn dial<'a>(&'a self, peer: &'a Peer, address: &'a str) -> Dialling<'a> {
         Box::pin(async move {
             let tcp = self.connect(address).await?;
@@ -79,26 +85,19 @@ impl Dial for Dialler {
                 ),
                 _ => error,
             })?;
-            let (found, key_generation) = identify(stream.get_ref().1)?;
+            let (found, key_generation, is_other_release) = identify(stream.get_ref().1)?;
             if found != *peer {
                 return Err(invalid(format!("the {} {} answers there", found.role, found.name)));
             }
-            Ok(Verified { stream: Box::new(stream), key_generation })
+            Ok(Verified { stream: Box::new(stream), key_generation, is_other_release })
         })
     }
 }
 
 pub(crate) fn acceptor(credentials: &Credentials) -> Result<TlsAcceptor, CertError> {
     let mut config = credentials.peer_server()?;
-    config.alpn_protocols = vec![protocol()];
+    config.alpn_protocols = vec![protocol(), REFUSALS.into()];
     Ok(Arc::new(config).into())
-}
-
-pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
 }
 
 /// Hands every connection that proves who it is to the mesh.
@@ -132,8 +131,8 @@ async fn handshake(tcp: TcpStream, acceptor: &TlsAcceptor, mesh: &Arc<Mesh>) -> 
         })
     };
     let stream = timeout(HANDSHAKE_TIMEOUT, accept).await??;
-    let (peer, key_generation) = identify(stream.get_ref().1)?;
-    mesh.accept(&peer, Verified { stream: Box::new(stream), key_generation });
+    let (peer, key_generation, is_other_release) = identify(stream.get_ref().1)?;
+    mesh.accept(&peer, Verified { stream: Box::new(stream), key_generation, is_other_release });
     Ok(())
 }
 
@@ -147,14 +146,13 @@ fn tune(tcp: TcpStream) -> io::Result<BufReader<TcpStream>> {
     Ok(BufReader::with_capacity(READ_BUFFER, tcp))
 }
 
-fn identify(session: &CommonState) -> io::Result<(Peer, u32)> {
-    if session.alpn_protocol() != Some(&protocol()) {
-        return Err(invalid("it stated no wire version".into()));
-    }
+/// The peer, the generation of its key, and whether it speaks another protocol.
+fn identify(session: &CommonState) -> io::Result<(Peer, u32, bool)> {
+    let agreed = session.alpn_protocol().ok_or_else(|| invalid("it stated no wire version".into()))?;
     let certificate = session.peer_certificates().and_then(<[_]>::first);
     let holder = certificate.and_then(floodwall_keys::holder);
     let holder = holder.ok_or_else(|| invalid("its certificate names no node".into()))?;
-    Ok((Peer { name: holder.name, role: holder.role }, holder.key_generation))
+    Ok((Peer { name: holder.name, role: holder.role }, holder.key_generation, agreed != protocol()))
 }
 
 fn invalid(problem: String) -> io::Error {

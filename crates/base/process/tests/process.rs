@@ -22,6 +22,10 @@ use tokio::time::timeout;
 /// Long enough for several attempts to connect.
 const SOME_ATTEMPTS: Duration = Duration::from_millis(1200);
 
+async fn start(settings: Settings) -> Result<Env, StartError> {
+    process::start(settings, &process::Handover::fresh().unwrap()).await
+}
+
 struct Site {
     authority: Authority,
     folder: TempDir,
@@ -55,7 +59,7 @@ impl Site {
     }
 
     async fn start(&self, me: (&str, Role), other: (&str, Role)) -> Env {
-        process::start(self.settings(me, other)).await.unwrap()
+        start(self.settings(me, other)).await.unwrap()
     }
 }
 
@@ -100,8 +104,8 @@ async fn a_certificate_from_another_authority_is_refused_in_either_direction() {
             .issue(&floodwall_fakes::member(foreign.0, foreign.1, None), &[])
             .unwrap();
         (credentials.cert_pem, credentials.key_pem) = (forged.cert_pem, forged.key_pem);
-        let mut controller = process::start(controller).await.unwrap();
-        assert_never_connected(&mut controller, &mut process::start(edge).await.unwrap()).await;
+        let mut controller = start(controller).await.unwrap();
+        assert_never_connected(&mut controller, &mut start(edge).await.unwrap()).await;
     }
 }
 
@@ -113,7 +117,7 @@ async fn a_valid_certificate_is_refused_unless_a_member_has_its_name_and_role() 
         let ports = Ports::reserve(1);
         let peer_listen = Some(([127, 0, 0, 1], ports.base).into());
         let settings = Settings { peer_listen, ..site.settings(stranger, CONTROLLER) };
-        assert_never_connected(&mut controller, &mut process::start(settings).await.unwrap()).await;
+        assert_never_connected(&mut controller, &mut start(settings).await.unwrap()).await;
     }
 }
 
@@ -129,16 +133,16 @@ async fn a_node_hangs_up_when_another_than_the_one_it_dialled_answers() {
 async fn a_node_will_not_start_on_another_s_or_a_revoked_certificate_or_on_a_folder_in_use() {
     let site = Site::new();
     let credentials = site.settings(CONTROLLER, EDGE).credentials;
-    let borrowed = process::start(Settings { credentials, ..site.settings(EDGE, CONTROLLER) }).await;
+    let borrowed = start(Settings { credentials, ..site.settings(EDGE, CONTROLLER) }).await;
     assert!(matches!(borrowed, Err(StartError::WrongCertificate { .. })));
 
     let mut replaced = site.settings(EDGE, CONTROLLER);
     replaced.me.key_generation = 1;
-    assert!(matches!(process::start(replaced).await, Err(StartError::Revoked(_))));
+    assert!(matches!(start(replaced).await, Err(StartError::Revoked(_))));
 
     let first = site.start(EDGE, CONTROLLER).await;
     first.disk.open("test", 1).await.unwrap();
-    assert!(matches!(process::start(site.settings(EDGE, CONTROLLER)).await, Err(StartError::InUse(_))));
+    assert!(matches!(start(site.settings(EDGE, CONTROLLER)).await, Err(StartError::InUse(_))));
     drop(first);
     let second = site.start(EDGE, CONTROLLER).await;
     assert!(second.disk.open("test", 2).await.is_err(), "the first run's database is still there");
@@ -164,7 +168,16 @@ async fn health_and_metrics_need_no_token_reads_need_any_and_changes_need_the_op
     tokens.learn(&FolderTokens { digests: ["op", "ro"].map(token_digest).into(), ..Default::default() });
     let routes = http::protect(routes, tokens.clone());
     let (monitor, credentials) = (Monitor::default(), site.settings(EDGE, CONTROLLER).credentials);
-    http::serve(site.address(), &credentials, monitor.clone(), tokens, routes).await.unwrap();
+    http::serve(
+        site.address(),
+        |it| process::Handover::fresh()?.listen(it),
+        &credentials,
+        monitor.clone(),
+        tokens,
+        routes,
+    )
+    .await
+    .unwrap();
 
     assert_eq!(request(site.address(), "GET /healthz", "").await, "503");
     monitor.set_ready(true);

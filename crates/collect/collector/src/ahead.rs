@@ -86,6 +86,12 @@ impl Ahead {
         Ok(Self { turn, queued })
     }
 
+    /// Ends the thread, and gives all that it has read.
+    pub(crate) fn stop(self) -> Vec<Queued> {
+        self.turn.lock().unwrap().is_last = true;
+        self.queued.try_iter().collect()
+    }
+
     pub(crate) fn next(&self) -> Next<'_> {
         if let Ok(queued) = self.queued.try_recv() {
             return Next::Queued(queued);

@@ -130,6 +130,17 @@ impl Counting {
         }
     }
 
+    /// Makes last deltas of all that has been added. They close no further window.
+    pub(crate) fn finish(&mut self, apart: &mut Apart, through: Instant, read_at: Time, seen_through: Time) {
+        self.fill_streams(apart, through);
+        for (shard, sketch) in self.common.take_all() {
+            self.streams.add_sketch(shard, sketch, &self.plans);
+        }
+        let progress =
+            Progress { read_at, seen_through, sketched_through: self.ended, closed_through: self.closed };
+        self.deltas.extend(self.streams.take_deltas(progress, &apart.groups));
+    }
+
     fn fill_streams(&mut self, apart: &mut Apart, now: Instant) {
         let (streams, plans) = (&mut self.streams, &self.plans);
         let folded = apart.poll(now, self.common.oldest_held(), |place, parcel| {

@@ -32,6 +32,12 @@ pub(crate) struct Saver {
     learned: Option<(u64, Roster, Time)>,
 }
 
+/// What a collector has learned by `now`, as it is saved.
+pub(crate) fn learned(collector: &Collector, now: Time) -> (Time, Vec<u8>) {
+    let both = (collector.exporters().decoder(), collector.exporters().roster());
+    (now, postcard::to_stdvec(&both).expect("both have a postcard form"))
+}
+
 impl Saver {
     /// Puts the spool back in `outbox`, and returns what had been learned.
     pub(crate) async fn start(disk: Disk, outbox: &mut Outbox, now: Moment) -> (Self, Learned) {
@@ -79,9 +85,8 @@ impl Saver {
                 && (0..LEARNED_RENEWED_MS).contains(&now.time.ms_since(*saved_at))
         });
         let learned = (!current).then(|| {
-            let bytes = postcard::to_stdvec(&(decoder, &roster)).expect("both have a postcard form");
             self.learned = Some((decoder.revision(), roster, now.time));
-            (now.time, bytes)
+            learned(collector, now.time)
         });
         let spool = outbox.poll_spool(now.instant);
         if learned.is_none() && spool == SpoolChanges::default() {
@@ -107,8 +112,10 @@ impl Saver {
     }
 
     /// For a collector that is stopping. It blocks.
-    pub(crate) fn write_last(&self, outbox: Outbox) {
-        if let Some(Err(error)) = self.store.as_ref().map(|store| store.write(None, outbox.into_bequest())) {
+    pub(crate) fn write_last(&self, learned: (Time, Vec<u8>), outbox: Outbox) {
+        if let Some(Err(error)) =
+            self.store.as_ref().map(|store| store.write(Some(learned), outbox.into_bequest()))
+        {
             tracing::error!(%error, "cannot keep the counts whose minutes are not saved yet");
         }
     }

@@ -32,6 +32,14 @@ pub trait Socket: Send {
     /// Hands over a batch of waiting datagrams, oldest first. Returns whether more may be waiting.
     fn read(&mut self, each: impl FnMut(Received)) -> bool;
 
+    /// Hands over what has been taken from the kernel's queue and not read yet, and takes no more.
+    fn stop(&mut self, _each: impl FnMut(Received)) {}
+
+    /// Whether the program before this one in the same process read it too.
+    fn is_inherited(&self) -> bool {
+        false
+    }
+
     /// Says whether arriving datagrams are wanted. Those that are not may be dropped, which saves reading them.
     fn set_open(&mut self, _is_open: bool) {}
 

@@ -40,6 +40,9 @@ const LOG_BYTES: usize = 16 << 20;
 const COMPACT_EVERY: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 
+/// The name of the note in which a member that stops gives the next program in its process a [`Mark`] that covers all its promises.
+const PROMISED: &str = "promised";
+
 /// A member that has been admitted.
 pub(crate) struct Seat<M: Machine> {
     pub(crate) raft: Raft<Types, Applier<M>>,
@@ -102,6 +105,7 @@ struct Vacate<M: Machine>(Consensus<M>);
 impl<M: Machine> Drop for Vacate<M> {
     fn drop(&mut self) {
         self.0.0.seat.send_replace(None);
+        self.0.0.link.net.upgrades().leave(PROMISED, *self.0.0.owed.borrow());
     }
 }
 
@@ -129,6 +133,7 @@ impl<M: Machine> Consensus<M> {
             asked: BTreeSet::new(),
             answers: FuturesUnordered::new(),
         };
+        inquiry.rejoin.promised = self.0.link.net.upgrades().inherited(PROMISED);
         let mut complain_at = inquiry.began + COMPLAIN_EVERY;
         let witnesses_due = inquiry.began + WITNESSES_ANSWER_WITHIN;
         let mut clear_at = inquiry.began;

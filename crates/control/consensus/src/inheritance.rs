@@ -66,6 +66,11 @@ impl Contents {
     }
 }
 
+/// The state after every entry of a database that no member uses. Blocks.
+pub fn read_state<M: Machine>(database: &redb::Database, disk: &Disk) -> Result<M, redb::Error> {
+    Ok(database::read(database)?.last_state(disk)?)
+}
+
 /// Marks the snapshot in a member's database as inherited. The converter does the same for the commands first.
 pub fn inherit_snapshot(transaction: &WriteTransaction) -> Result<(), redb::Error> {
     let Some((meta, bytes)) = database::read_in(transaction)?.snapshot else { return Ok(()) };

@@ -30,7 +30,7 @@ mod witness;
 pub use calls::Calls;
 pub use charter::Charter;
 pub use driver::Stopped;
-pub use inheritance::inherit_snapshot;
+pub use inheritance::{inherit_snapshot, read_state};
 pub use machine::Machine;
 pub use member::{Consensus, Leadership, MemberStanding, Unavailable};
 pub use outlook::Trouble;

@@ -29,6 +29,8 @@
 //!    is its own floor. Replicas hold marks in memory only, so they have no old copy to be fooled by: one
 //!    that restarted says that it does not know, and is not counted, until it is given a current mark.
 //!
+//! In an upgrade the replicas restart too. The member's last life, which ran in the same process, is then its one witness.
+//!
 //! The third is the best. A member must have its floor witnessed, and one that dies before its log has reached a floor
 //! from the others passes for an old copy in its next life.
 //!
@@ -104,11 +106,21 @@ pub(crate) struct Rejoin {
     accounts: BTreeMap<NodeName, Account>,
     leader: Option<NodeName>,
     testimonies: BTreeMap<NodeName, Mark>,
+    /// What the program before this one in the same process said of its promises, once it could make no more.
+    pub(crate) promised: Option<Mark>,
 }
 
 impl Rejoin {
     pub(crate) fn new(me: NodeName, restored_from: Option<NodeName>, own: Account) -> Self {
-        Self { me, restored_from, own, accounts: BTreeMap::new(), leader: None, testimonies: BTreeMap::new() }
+        Self {
+            me,
+            restored_from,
+            own,
+            accounts: BTreeMap::new(),
+            leader: None,
+            testimonies: BTreeMap::new(),
+            promised: None,
+        }
     }
 
     /// `leads`: it confirmed its leadership for a request made [long enough](wait_before_asking_a_leader) after the start.
@@ -222,6 +234,9 @@ impl Rejoin {
     }
 
     fn forgot_nothing(&self) -> bool {
+        if self.own.chartered && self.promised.is_some_and(|mark| self.own.mark.covers(mark)) {
+            return true;
+        }
         let charter = self.charter();
         let noted = self.heard().filter_map(|(_, account)| account.noted.get(&self.me));
         self.own.chartered
@@ -292,6 +307,16 @@ mod tests {
     fn intact_disk_is_admitted_by_most_replicas_of_every_shard() {
         let admission = beside_dead_c(account(mark(1, 9)), ENOUGH, mark(1, 9)).poll_admission().unwrap();
         assert_eq!((admission.source, admission.floor), (AdmissionSource::Witnesses, mark(1, 9)));
+    }
+
+    #[test]
+    fn after_an_upgrade_a_disk_needs_no_other_witness_if_it_has_all_that_was_promised() {
+        for (own, is_admitted) in
+            [(account(mark(2, 9)), true), (account(mark(2, 8)), false), (wiped(), false)]
+        {
+            let rejoin = Rejoin { promised: Some(mark(2, 9)), ..beside_dead_c(own, &[], Mark::default()) };
+            assert_eq!(rejoin.poll_admission().is_some(), is_admitted);
+        }
     }
 
     #[test]

@@ -32,7 +32,7 @@ use crate::missed::Missed;
 use crate::publisher::{Publisher, Writes};
 use crate::relay::Relay;
 use crate::state::{Change, Proposal, State};
-use crate::{Base, Handle, PackedTexts, dating, drains, hearing, restore, startup, strangers};
+use crate::{Base, Handle, PackedTexts, dating, drains, hearing, restore, startup, strangers, upgrades};
 
 const TICK: Duration = Duration::from_millis(100);
 /// A plan that is due later than this dates from before a step in true time, and is not waited for.
@@ -68,6 +68,7 @@ pub(crate) async fn run(
     let mut confirming = Box::pin(restore::confirm_upgrade(&handle));
     let mut handovers = Box::pin(drains::keep_lead_away(&handle));
     let mut surveys = Box::pin(hearing::keep_recorded(&handle));
+    let mut orders = Box::pin(upgrades::announce(&handle));
     let mut dismissals = std::pin::pin!(strangers::dismiss(&handle).fuse());
     loop {
         let may_act = tokio::select! {
@@ -81,6 +82,7 @@ pub(crate) async fn run(
             never = &mut confirming => match never {},
             never = &mut handovers => match never {},
             never = &mut surveys => match never {},
+            never = &mut orders => match never {},
             () = &mut dismissals => false,
             Ok(()) = driver.state.changed() => driver.handle_state(),
             Ok(()) = driver.standing.changed() => driver.handle_standing(),

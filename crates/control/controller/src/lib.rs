@@ -34,6 +34,7 @@ mod startup;
 mod state;
 mod strangers;
 mod tenure;
+mod upgrades;
 
 use std::sync::Arc;
 
@@ -55,6 +56,7 @@ pub use peers::Peers;
 pub use plans::{Registry, Rejection, Reloaded, Revision, members_after};
 pub use shards::Shards;
 pub use tenure::Tenure;
+pub use upgrades::Survey;
 
 /// Opens a controller's log. The controller runs for as long as the returned future is polled.
 pub async fn start(

@@ -8,6 +8,7 @@ use floodwall_model::{Epoch, Lineage, NodeName, Place, Plan, Plans, Role, Time};
 use floodwall_rules::{Command, Ledger, Origin, Refusal, Rule};
 use floodwall_wire::link::{FolderTokens, Seen, Undated};
 use floodwall_wire::rules::Reached;
+use floodwall_wire::upgrade::Order;
 use serde::{Deserialize, Serialize};
 
 use crate::access::{Access, Actor, Deed, Denial, Token};
@@ -56,6 +57,7 @@ pub(crate) enum Request {
     /// With the count of drains against which it was judged.
     BeginDrain(Drain, u64),
     EndDrain(String),
+    Upgrade(Order),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -82,6 +84,7 @@ pub struct State {
     pub(crate) drains: Drains,
     repeats: Repeats,
     pub(crate) hearing: Hearing,
+    pub(crate) upgrade: Option<Order>,
 }
 
 impl Machine for State {
@@ -212,7 +215,7 @@ impl State {
         self.date(Undated { version: u64::MAX, from: Epoch::MIN }, at);
         self.begin_plans(at);
         self.ledger.begin_lineage(lineage, at, self.registry.newest().map(|plan| &**plan));
-        self.restored_at = Some(at);
+        (self.restored_at, self.upgrade) = (Some(at), None);
         // A backup's drains may have been ended since, and would quiet alerts.
         if is_backup {
             self.hearing.forget_routers();
@@ -333,6 +336,10 @@ impl State {
             }
             Request::EndDrain(target) => {
                 self.drains.end(&target);
+                (Outcome::Nothing, None)
+            }
+            Request::Upgrade(order) => {
+                self.upgrade = self.upgrade.take().max(Some(order));
                 (Outcome::Nothing, None)
             }
             Request::AddToken(token) => self.access.add(*token).map(|()| (Outcome::Nothing, None))?,

@@ -25,6 +25,7 @@ mod tables;
 mod tests;
 mod to_v060;
 mod to_v070;
+mod trial;
 mod v060;
 mod v070;
 
@@ -32,10 +33,13 @@ use floodwall_node::seam::{Converter, Step};
 use floodwall_node::{ARCHIVE, Env};
 
 pub use to_v070::blocks::Block;
+pub use trial::{check_stamp, stamp_of, try_out};
+
+const CONVERTER: Converter = Converter { step_for, replay: log::replay };
 
 /// Lets a node open a data folder of any release since 0.3.0.
 pub fn attach(env: Env) -> Env {
-    Env { disk: env.disk.with_converter(Converter { step_for, replay: log::replay }), ..env }
+    Env { disk: env.disk.with_converter(CONVERTER), ..env }
 }
 
 /// Some steps, one after another.

@@ -53,6 +53,7 @@ pub(crate) fn state(mut old: old::State) -> State {
         repeats: &old.repeats,
         // No collector's routers are known until it reports them.
         hearing: Hearing::default(),
+        upgrade: None::<()>,
     })
 }
 

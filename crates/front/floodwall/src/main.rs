@@ -39,6 +39,7 @@ mod token;
 mod top;
 mod units;
 mod up;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -110,6 +111,10 @@ enum Command {
     Replace(resize::Replace),
     /// Prepare a site, a machine or a node for planned work
     Drain(drain::Args),
+    /// Have every node change to the installed program at one moment, with no gap in protection
+    Upgrade(upgrade::Args),
+    #[command(hide = true)]
+    Trial,
     /// Have the whole cluster go on from a backup, with new keys and tokens
     Restore(restore::Args),
     /// Print a shell's completion script
@@ -169,6 +174,8 @@ fn main() -> ExitCode {
         Command::Retire(args) => resize::retire(args),
         Command::Replace(args) => resize::replace(args),
         Command::Drain(args) => drain::run(args),
+        Command::Upgrade(args) => upgrade::run(args),
+        Command::Trial => upgrade::trial::run(),
         Command::Restore(args) => restore::run(args),
         Command::Completions { shell } => completions(shell),
         Command::Decode(args) => decode::run(args),

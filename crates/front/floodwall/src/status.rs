@@ -96,7 +96,8 @@ fn state(node: &Node) -> &'static str {
 }
 
 fn node_table(nodes: &[Node]) -> Table {
-    let mut table = Table::new(&["NODE", "ROLE", "SHARD", "STATE", "SINCE", "PLAN", "CLOCK", "EDGE"]);
+    let mut table =
+        Table::new(&["NODE", "ROLE", "SHARD", "STATE", "SINCE", "PLAN", "CLOCK", "EDGE", "VERSION"]);
     for node in nodes {
         table.row([
             node.name.to_string(),
@@ -107,6 +108,7 @@ fn node_table(nodes: &[Node]) -> Table {
             or_dash(node.plan),
             clock(node.clock_error_ms),
             or_dash(node.detail.as_ref().and_then(|detail| detail["edge"].as_str())),
+            or_dash(node.version.as_ref()),
         ]);
     }
     table

@@ -273,8 +273,11 @@ impl Dial for Dialler {
             }
             let (here, there) = Pipe::pair(&world.medium, from, to);
             // Machines here have no keys, so none is out of date.
-            let verified =
-                |pipe| Verified { stream: Box::new(BufReader::new(pipe)), key_generation: u32::MAX };
+            let verified = |pipe| Verified {
+                stream: Box::new(BufReader::new(pipe)),
+                key_generation: u32::MAX,
+                is_other_release: false,
+            };
             mesh.accept(&self.me, verified(there));
             Ok(verified(here))
         })

@@ -199,7 +199,7 @@ impl Cluster {
         self.nodes = serde_json::from_str(&self.succeed(&["nodes", "--json"])).unwrap();
     }
 
-    fn pid(&self, name: &str) -> Pid {
+    pub fn pid(&self, name: &str) -> Pid {
         Pid::from_raw(self.running[name].id() as i32)
     }
 

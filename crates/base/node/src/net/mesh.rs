@@ -24,7 +24,7 @@ use super::framing::KEEPALIVE;
 use super::metrics::Metrics;
 use super::outbox::Outbox;
 use super::{Event, Frame, Inbox, InboxSender, Lane, Net, Peer};
-use crate::Monitor;
+use crate::{Monitor, Upgrades};
 
 /// The pause between attempts to connect doubles from the first of these to the second.
 const RETRY: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(200));
@@ -47,6 +47,8 @@ pub type Stranger = (NodeName, oneshot::Sender<()>);
 pub struct Verified {
     pub stream: Box<dyn ByteStream>,
     pub key_generation: u32,
+    /// The two ends have no protocol in common, and can only exchange refusals.
+    pub is_other_release: bool,
 }
 
 pub type Dialling<'a> = Pin<Box<dyn Future<Output = io::Result<Verified>> + Send + 'a>>;
@@ -66,6 +68,11 @@ pub trait Dial: Send + Sync {
     /// Whether work may go to other threads. A simulation has only one.
     fn has_threads(&self) -> bool {
         false
+    }
+
+    /// Only a process takes part in upgrades.
+    fn upgrades(&self) -> Upgrades {
+        Upgrades::default()
     }
 }
 
@@ -91,6 +98,7 @@ pub struct Mesh {
     pub(super) me: Member,
     pub(super) inbox: InboxSender,
     pub(super) metrics: Metrics,
+    pub(super) upgrades: Upgrades,
     dial: Box<dyn Dial>,
     origin: Instant,
     /// The members that the node was started with.
@@ -146,6 +154,7 @@ impl Mesh {
             me,
             inbox: sender,
             metrics: Metrics::register(monitor),
+            upgrades: dial.upgrades(),
             dial,
             origin: Instant::now(),
             configured: members,
@@ -189,11 +198,20 @@ impl Mesh {
             |member: &Member| is_holder(member, peer.role, stream.key_generation) && dials(member, &self.me);
         let link = links.get(&peer.name).filter(|link| link.member.borrow().is_some());
         if let Some(link) = link.filter(|link| link.member.borrow().as_ref().is_some_and(expected)) {
-            return drop(link.accepted.try_send(stream));
+            if !stream.is_other_release {
+                return drop(link.accepted.try_send(stream));
+            }
+            let (upgrades, peer) = (self.upgrades.clone(), peer.clone());
+            return drop(tokio::spawn(async move {
+                timeout(DIAL_TIMEOUT, upgrades.refuse(&peer, stream.stream)).await
+            }));
         }
         self.metrics.refused.inc();
         let plan = self.plan.load(Ordering::Acquire);
-        if (peer.role, self.me.role) != (Role::Enforcer, Role::Controller) || plan == 0 {
+        if (peer.role, self.me.role) != (Role::Enforcer, Role::Controller)
+            || plan == 0
+            || stream.is_other_release
+        {
             return;
         }
         let (confirm, confirmed) = oneshot::channel();
@@ -320,7 +338,7 @@ impl Mesh {
         let mut replacement = None;
         loop {
             let member = membership.borrow_and_update().clone();
-            let Verified { stream, key_generation } = tokio::select! {
+            let Verified { stream, key_generation, .. } = tokio::select! {
                 biased;
                 _ = membership.changed() => continue,
                 Some(stream) = self.connect(member.as_ref(), replacement.take(), &mut incoming) => stream,
@@ -335,8 +353,13 @@ impl Mesh {
                 member.as_ref().is_none_or(|member| !is_holder(member, peer.role, key_generation))
             };
             let decodes_apart = self.me.role == Role::Aggregator && self.dial.has_threads();
-            let node =
-                Destination { role: self.me.role, inbox: &self.inbox, metrics: &self.metrics, decodes_apart };
+            let node = Destination {
+                role: self.me.role,
+                inbox: &self.inbox,
+                metrics: &self.metrics,
+                upgrades: &self.upgrades,
+                decodes_apart,
+            };
             let end = tokio::select! {
                 biased;
                 _ = membership.wait_for(retired) => End::Retired,
@@ -358,6 +381,9 @@ impl Mesh {
         tracing::debug!(peer = &*peer.name, "connected");
         *link.outbox.lock().unwrap() = Some(Outbox::new(message_limit(self.me.role)));
         self.metrics.peers.inc();
+        for message in self.upgrades.handle_up(self.me.role, peer) {
+            self.send(&peer.name, &Frame::new(&message), Lane::Urgent);
+        }
         let _ = self.inbox.events.send(Event::Up(peer.clone())).await;
     }
 
@@ -365,6 +391,7 @@ impl Mesh {
         tracing::info!(peer = &*peer.name, cause = %end, "disconnected");
         *link.outbox.lock().unwrap() = None;
         self.metrics.peers.dec();
+        self.upgrades.handle_down(&peer.name);
         self.metrics.disconnects.get_or_create(&[("cause", end.cause())]).inc();
         let _ = self.inbox.events.send(Event::Down(peer)).await;
     }
@@ -421,6 +448,10 @@ impl Mesh {
         let mut verified = self.dial.dial(&Peer::from(member), address).await?;
         if !generation::is_valid(verified.key_generation, member.key_generation) {
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, "its key has been replaced"));
+        }
+        if verified.is_other_release {
+            let release = self.upgrades.refuse(&member.into(), verified.stream).await?;
+            return Err(io::Error::new(io::ErrorKind::InvalidData, format!("it runs {release}")));
         }
         let mut greeting = KEEPALIVE;
         match verified.stream.read_exact(&mut greeting).await {

@@ -45,6 +45,8 @@ pub struct Node {
     pub up: bool,
     /// It has caught up and serves.
     pub ready: bool,
+    /// That of the program that it runs.
+    pub version: Option<String>,
     /// When it last came up or went down.
     #[schema(value_type = Option<i64>)]
     pub since: Option<Time>,
@@ -60,7 +62,12 @@ pub struct Node {
 }
 
 impl Node {
-    fn new(member: Member, health: Option<NodeHealth>, drained_until: Option<Time>) -> Self {
+    fn new(
+        member: Member,
+        health: Option<NodeHealth>,
+        drained_until: Option<Time>,
+        version: Option<String>,
+    ) -> Self {
         let live = health.as_ref().filter(|health| health.up);
         let detail = live.filter(|_| member.role != Role::Collector);
         Self {
@@ -71,6 +78,7 @@ impl Node {
             clock_error_ms: live.map(|health| health.clock_error_ms),
             detail: detail.and_then(|health| serde_json::from_str(&health.detail).ok()),
             drained_until,
+            version,
             name: member.name,
             role: member.role,
             shard: member.shard,
@@ -94,9 +102,12 @@ pub(super) fn members(api: &Api) -> impl Iterator<Item = (Member, Option<NodeHea
 pub(super) async fn status(State(api): State<Api>) -> Json<Status> {
     api.controller.await_roster().await;
     let (drains, now) = (api.controller.drains(), api.controller.now());
+    let others = api.controller.other_releases();
     let node = |(member, health): (Member, _)| {
         let until = drains.until(&member.name, now);
-        Node::new(member, health, until)
+        let release =
+            api.controller.running(&member.name).map(|it| it.release).or(others.get(&member.name).cloned());
+        Node::new(member, health, until, release.map(|it| it.version.to_string()))
     };
     Json(Status {
         leader: api.controller.leader(),

@@ -29,6 +29,7 @@ pub mod rules;
 pub mod summary;
 mod totals;
 pub mod traffic;
+pub mod upgrade;
 pub mod warning;
 
 use axum::body::Bytes;
@@ -89,6 +90,7 @@ pub(crate) fn all() -> OpenApiRouter<Api> {
         .routes(routes!(cluster::exporters))
         .routes(routes!(drains::list, drains::begin))
         .routes(routes!(drains::end))
+        .routes(routes!(upgrade::last, upgrade::begin))
         .routes(routes!(problems::list))
         .routes(routes!(live::watch))
 }

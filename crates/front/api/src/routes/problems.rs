@@ -137,6 +137,15 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
         "those nodes take no part, and their edges keep old filters, until they restart with a new bundle",
         false,
     );
+    add(
+        api.controller
+            .other_releases()
+            .iter()
+            .map(|(name, release)| format!("{name} runs {release}"))
+            .collect(),
+        "those nodes take no part until all speak one protocol, so install the newest program everywhere and run `floodwall upgrade DIR`",
+        false,
+    );
     let (mut spare, mut replicas) = (Vec::new(), with_role(Role::Aggregator).collect::<Vec<_>>());
     replicas.sort_by_key(|node| node.shard);
     for shard in replicas.chunk_by(|a, b| a.shard == b.shard) {

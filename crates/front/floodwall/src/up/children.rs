@@ -42,7 +42,7 @@ impl Children {
         let log = fs::create_dir_all(&self.logs)
             .and_then(|()| File::options().create(true).append(true).open(&path))
             .with_context(|| format!("cannot write {}", path.display()))?;
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = Command::new(floodwall_process::started_from()?);
         command.arg("run").arg(config.dir()).arg(name).env(PARENT, std::process::id().to_string());
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         self.running.push((name.into(), command.spawn().with_context(|| format!("cannot start {name}"))?));
