@@ -26,7 +26,7 @@ use self::drive::{Drive, Mount, Power};
 use self::pipe::{Medium, Pipe};
 use floodwall_node::seam::Oscillator;
 use floodwall_node::seam::{Dial, Dialling, Mesh, Task, Verified};
-use floodwall_node::{Clock, Disk, Env, Monitor, Peer};
+use floodwall_node::{Clock, Disk, Env, Monitor, Peer, Upgrades};
 
 /// How long a dial into a cut takes to fail.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
@@ -110,6 +110,11 @@ impl World {
 
     /// Starts a node on its machine's disk, crashing it first if it runs.
     pub fn env(&self, name: &str) -> Env {
+        self.env_with(name, Upgrades::default())
+    }
+
+    /// The same for a node that takes part in upgrades.
+    pub fn env_with(&self, name: &str, upgrades: Upgrades) -> Env {
         self.crash(name);
         if self.has_torn(name) {
             self.drive(name, |drive| drive.power = Power::On);
@@ -126,7 +131,7 @@ impl World {
             let monitor = Monitor::new(&clock);
             let (processor, boot) = (machine.processor.clone(), machine.drive.lock().unwrap().boot);
             let mount = Mount { drive: machine.drive.clone(), boot, processor: processor.clone() };
-            let dial = Box::new(Dialler { world: self.clone(), me: Peer::from(&me), processor });
+            let dial = Box::new(Dialler { world: self.clone(), me: Peer::from(&me), processor, upgrades });
             let (mesh, net, inbox) = Mesh::start(me.clone(), members, dial, &monitor);
             machine.running = Some(mesh);
             Env {
@@ -243,12 +248,17 @@ impl World {
 }
 
 struct Dialler {
+    upgrades: Upgrades,
     world: World,
     me: Peer,
     processor: Processor,
 }
 
 impl Dial for Dialler {
+    fn upgrades(&self) -> Upgrades {
+        self.upgrades.clone()
+    }
+
     fn host(&self, task: Task) -> Task {
         Box::pin(self.processor.run(task))
     }

@@ -357,3 +357,23 @@ async fn lanes_that_are_fed_on_other_threads_count_every_record_and_prove_a_floo
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_upgrade_counts_every_record_once() {
+    let mut rig = Rig::warm().await;
+    let epoch = rig.epoch();
+    for _ in 0..30 {
+        rig.send_record(rig.world.now());
+        sleep_ms(10).await;
+    }
+    REPLICAS.iter().for_each(|replica| rig.world.isolate(replica));
+    rig.upgrade().await;
+    rig.play(1).await;
+    rig.world.heal();
+    rig.play(10).await;
+    sleep_ms(5000).await;
+    let notes = rig.notes(0);
+    let counted: u64 = (epoch..rig.epoch()).map(|epoch| notes.merged(epoch).records).sum();
+    assert_eq!(counted, 30 + 12 * SECOND.records);
+    assert!((epoch..epoch + 12).all(|epoch| notes.complete(epoch).is_none_or(|it| it == SECOND)));
+}

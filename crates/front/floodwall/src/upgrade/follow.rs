@@ -122,8 +122,7 @@ mod tests {
 
     use floodwall_fakes::{World, member};
     use floodwall_model::Role;
-    use floodwall_node::seam::{Dial, Dialling, Mesh};
-    use floodwall_node::{Monitor, Peer, Upgrades};
+    use floodwall_node::{Env, Upgrades};
     use floodwall_wire::upgrade::Installed;
     use tokio::time::timeout;
 
@@ -131,18 +130,6 @@ mod tests {
 
     fn release(minor: u64) -> Release {
         Release { version: format!("0.{minor}.0").parse().unwrap(), protocol: 6 }
-    }
-
-    struct Alone;
-
-    impl Dial for Alone {
-        fn dial<'a>(&'a self, _: &'a Peer, _: &'a str) -> Dialling<'a> {
-            Box::pin(std::future::pending())
-        }
-
-        fn upgrades(&self) -> Upgrades {
-            Upgrades::new(release(8), None, Default::default())
-        }
     }
 
     /// A node of 0.8.0. A file is the minor version of its program.
@@ -171,14 +158,10 @@ mod tests {
 
     impl Rig {
         fn new(installed: Option<u64>) -> Self {
-            let me = member("edge", Role::Enforcer, None);
-            let (_, net, _) = Mesh::start(me.clone(), Vec::new(), Box::new(Alone), &Monitor::default());
-            Self {
-                installed: installed.into(),
-                refuses: false.into(),
-                net,
-                clock: World::new(0, vec![me]).env("edge").clock,
-            }
+            let world = World::new(0, vec![member("edge", Role::Enforcer, None)]);
+            let Env { net, clock, .. } =
+                world.env_with("edge", Upgrades::new(release(8), None, Default::default()));
+            Self { installed: installed.into(), refuses: false.into(), net, clock }
         }
 
         /// For how many seconds the node runs on after an order for two seconds from now, if `then` happens after so many.
