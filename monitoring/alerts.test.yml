@@ -486,3 +486,15 @@ tests:
             exp_annotations:
               summary: "No collector receives any flow export"
               runbook: docs/monitoring.md#floodwallnoflows
+  - interval: 10s
+    input_series:
+      - {series: 'floodwall_controller_backup_age_seconds{instance="controller-0"}', values: 172200+10x130}
+    alert_rule_test:
+      - {alertname: FloodwallBackupOld, eval_time: 9m50s}
+      - alertname: FloodwallBackupOld
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: "warning"}
+            exp_annotations:
+              summary: "The last backup is over two days old"
+              runbook: docs/monitoring.md#floodwallbackupold

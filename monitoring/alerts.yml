@@ -26,6 +26,13 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} is over a second off"
           runbook: docs/monitoring.md#floodwallnodeclockwrong
+      - alert: FloodwallBackupOld
+        expr: min(floodwall_controller_backup_age_seconds) > 2 * 86400 < +Inf
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The last backup is over two days old"
+          runbook: docs/monitoring.md#floodwallbackupold
   - name: floodwall-collecting
     rules:
       - alert: FloodwallNoFlows

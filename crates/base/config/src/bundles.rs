@@ -10,9 +10,7 @@ use toml_edit::value;
 use crate::base::write_base;
 use crate::edit::CUSTOMERS_FILE;
 use crate::replace::{PUBLIC, replace_file};
-use crate::{CONFIG_FILE, Config, Error, Machine, Secrets, THIS_HOST};
-
-const BUNDLES: &str = "hosts";
+use crate::{BUNDLES, CONFIG_FILE, Config, Error, Machine, Secrets, THIS_HOST};
 
 impl Config {
     /// Fails if the folder has bundles, and new ones would undo a change or keep a node from starting.

@@ -174,7 +174,7 @@ impl Config {
         self.with_text(document.to_string())
     }
 
-    fn refuse_bundle(&self) -> Result<(), Error> {
+    pub(crate) fn refuse_bundle(&self) -> Result<(), Error> {
         if self.dir.join(THIS_HOST).exists() {
             return Err(Error::in_file(
                 &self.dir,

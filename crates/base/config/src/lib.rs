@@ -12,6 +12,7 @@
 
 mod base;
 mod bundles;
+mod copy;
 mod customers;
 mod download;
 pub mod edge;
@@ -62,6 +63,8 @@ pub use warn::warn_settings;
 
 /// The name of the configuration file in a cluster's folder.
 pub const CONFIG_FILE: &str = "floodwall.toml";
+/// The folder that holds a bundle for each machine.
+pub const BUNDLES: &str = "hosts";
 /// In a host's bundle, the file that names the host.
 const THIS_HOST: &str = "this-host";
 

@@ -149,7 +149,7 @@ impl Secrets {
         Ok(next.lineage)
     }
 
-    fn declaration(&self) -> Result<Declaration, Error> {
+    pub fn declaration(&self) -> Result<Declaration, Error> {
         Declaration::of(&self.authority_pem()?)
             .map_err(|error| Error::in_file(&self.0.join(AUTHORITY_CERT), error))
     }

@@ -38,6 +38,23 @@ pub struct Converter {
     pub replay: Replay,
 }
 
+impl Converter {
+    /// Opens a database that lies outside any data folder, and perhaps checks every page. What is written to it is not kept. Blocks.
+    pub fn examine(
+        self,
+        name: &str,
+        format: u32,
+        file: Box<dyn StorageBackend>,
+        checks: bool,
+    ) -> Result<Arc<Database>, DiskError> {
+        open_with(Some(self), name, format, |builder| {
+            let mut database =
+                builder.create_with_backend(Scratch::over(file).map_err(redb::StorageError::from)?)?;
+            checks.then(|| database.check_integrity()).transpose().map(|_| database)
+        })
+    }
+}
+
 /// A piece of blocking work.
 pub type Job = Box<dyn FnOnce() + Send>;
 
@@ -202,7 +219,7 @@ impl Disk {
     ) -> Result<T, DiskError> {
         let (disk, name) = (self.clone(), name.to_owned());
         self.offload(move || {
-            let database = disk.open_with(&name, format, |builder| {
+            let database = open_with(disk.converter, &name, format, |builder| {
                 let file = Scratch::over(disk.storage.peek(&name)?).map_err(redb::StorageError::from)?;
                 builder.create_with_backend(file)
             })?;
@@ -346,39 +363,36 @@ fn failed(name: &str, source: redb::Error) -> DiskError {
 
 impl Disk {
     fn open_blocking(&self, name: &str, format: u32) -> Result<Arc<Database>, DiskError> {
-        self.open_with(name, format, |builder| self.storage.create(name, builder))
+        open_with(self.converter, name, format, |builder| self.storage.create(name, builder))
     }
+}
 
-    fn open_with(
-        &self,
-        name: &str,
-        format: u32,
-        create: impl FnOnce(&Builder) -> Result<Database, DatabaseError>,
-    ) -> Result<Arc<Database>, DiskError> {
-        let unusable = |source| failed(name, source);
-        let open = || {
-            let database = create(Database::builder().set_cache_size(CACHE_BYTES))?;
-            Ok((stamp_of(&database)?, database))
-        };
-        let database = match guarded(open).map_err(unusable)? {
-            (Some(found), database) if found == format => database,
-            (None, database) => {
-                guarded(|| convert_and_stamp(database, |_| Ok(()), format)).map_err(unusable)?
-            }
-            (Some(found), mut database) => {
-                let Some(step) = self.converter.and_then(|converter| (converter.step_for)(name, found))
-                else {
-                    // It may be a flipped bit, and not another version.
-                    guarded(move || Ok(database.check_integrity()?)).map_err(unusable)?;
-                    return Err(DiskError::Format { name: name.to_owned(), found, expected: format });
-                };
-                tracing::info!("converting the {name} database, which an earlier release wrote");
-                guarded(|| convert_and_stamp(database, step, format))
-                    .map_err(|source| DiskError::Conversion { name: name.to_owned(), source })?
-            }
-        };
-        Ok(Arc::new(database))
-    }
+fn open_with(
+    converter: Option<Converter>,
+    name: &str,
+    format: u32,
+    create: impl FnOnce(&Builder) -> Result<Database, DatabaseError>,
+) -> Result<Arc<Database>, DiskError> {
+    let unusable = |source| failed(name, source);
+    let open = || {
+        let database = create(Database::builder().set_cache_size(CACHE_BYTES))?;
+        Ok((stamp_of(&database)?, database))
+    };
+    let database = match guarded(open).map_err(unusable)? {
+        (Some(found), database) if found == format => database,
+        (None, database) => guarded(|| convert_and_stamp(database, |_| Ok(()), format)).map_err(unusable)?,
+        (Some(found), mut database) => {
+            let Some(step) = converter.and_then(|converter| (converter.step_for)(name, found)) else {
+                // It may be a flipped bit, and not another version.
+                guarded(move || Ok(database.check_integrity()?)).map_err(unusable)?;
+                return Err(DiskError::Format { name: name.to_owned(), found, expected: format });
+            };
+            tracing::info!("converting the {name} database, which an earlier release wrote");
+            guarded(|| convert_and_stamp(database, step, format))
+                .map_err(|source| DiskError::Conversion { name: name.to_owned(), source })?
+        }
+    };
+    Ok(Arc::new(database))
 }
 
 /// The database's stamp, if it has one.

@@ -8,6 +8,7 @@ use std::io;
 
 use bytes::Bytes;
 use floodwall_node::Disk;
+use floodwall_node::seam::Replay;
 use openraft::EntryPayload;
 use redb::WriteTransaction;
 use serde::{Deserialize, Serialize};
@@ -30,19 +31,32 @@ pub(crate) enum Image<M> {
     Inherited(Inheritance),
 }
 
+/// See [`Replay`].
+trait Replays: FnOnce(Option<&[u8]>, &[Bytes]) -> Result<Vec<u8>, redb::Error> {}
+
+impl<F: FnOnce(Option<&[u8]>, &[Bytes]) -> Result<Vec<u8>, redb::Error>> Replays for F {}
+
 impl Inheritance {
     /// Blocks.
     pub(crate) fn state<M: Machine>(&self, disk: &Disk) -> io::Result<M> {
+        self.state_by(|snapshot, commands| disk.replay(snapshot, commands))
+    }
+
+    fn state_by<M: Machine>(&self, replay: impl Replays) -> io::Result<M> {
         if self.snapshot.is_none() && self.commands.is_empty() {
             return Ok(M::default());
         }
-        decode(&disk.replay(self.snapshot.as_deref(), &self.commands).map_err(io::Error::other)?)
+        decode(&replay(self.snapshot.as_deref(), &self.commands).map_err(io::Error::other)?)
     }
 }
 
 impl Contents {
     /// The state after every entry, committed or not. Blocks.
     pub(crate) fn last_state<M: Machine>(&self, disk: &Disk) -> io::Result<M> {
+        self.last_state_by(|snapshot, commands| disk.replay(snapshot, commands))
+    }
+
+    fn last_state_by<M: Machine>(&self, replay: impl Replays) -> io::Result<M> {
         let (mut inherited, mut own) = (Vec::new(), Vec::new());
         for (_, entry) in self.log.range(self.snapshot_id().map_or(0, |id| id.index + 1)..) {
             match &entry.payload {
@@ -56,7 +70,7 @@ impl Contents {
             Image::Own(state) => state,
             Image::Inherited(mut inheritance) => {
                 inheritance.commands.extend(inherited);
-                inheritance.state(disk)?
+                inheritance.state_by(replay)?
             }
         };
         for command in own {
@@ -67,8 +81,8 @@ impl Contents {
 }
 
 /// The state after every entry of a database that no member uses. Blocks.
-pub fn read_state<M: Machine>(database: &redb::Database, disk: &Disk) -> Result<M, redb::Error> {
-    Ok(database::read(database)?.last_state(disk)?)
+pub fn read_state<M: Machine>(database: &redb::Database, replay: Replay) -> Result<M, redb::Error> {
+    Ok(database::read(database)?.last_state_by(replay)?)
 }
 
 /// Marks the snapshot in a member's database as inherited. The converter does the same for the commands first.

@@ -249,6 +249,12 @@ impl<M: Machine> Consensus<M> {
         Ok(())
     }
 
+    /// Returns once the disk has all that [`Self::state`] holds, which the other members' disks may have had first.
+    pub async fn flush(&self) -> Result<(), Unavailable> {
+        let flushed = timeout(COMMIT_TIMEOUT, self.0.store.write(|_| Vec::new())).await;
+        flushed.ok().and_then(Result::ok).ok_or(Unavailable::Rejoining)
+    }
+
     /// Commits a command through whichever member leads. It takes effect at most once, and never after one that was
     /// proposed once this call had ended.
     ///

@@ -243,6 +243,8 @@ impl Driver {
         self.followed = leader.clone().filter(|leader| leader != self.handle.name());
         self.metrics.log_bytes.set(consensus.log_bytes() as i64);
         self.metrics.has_leader.set(leader.is_some().into());
+        let backup_age = self.handle.backed_up_at().map(|at| env.clock.now().ms_since(at) as f64 / 1000.0);
+        self.metrics.backup_age.set(backup_age.unwrap_or(f64::INFINITY));
         let drains = self.handle.drains();
         // Edited files have taken effect by the time that a restarted cluster says it is ready.
         let now = env.clock.now().epoch();

@@ -9,6 +9,7 @@ mod accounting;
 mod audit;
 mod authority;
 mod backlog;
+mod backups;
 mod balance;
 mod balancing;
 mod dating;

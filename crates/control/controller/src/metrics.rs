@@ -1,6 +1,7 @@
 //! What a controller reports about itself.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicU64;
 
 use floodwall_model::{NodeName, Plan, Time};
 use floodwall_node::Monitor;
@@ -27,6 +28,7 @@ pub(crate) struct Metrics {
     pub(crate) failed_commits: Counter,
     pub(crate) shed_lines: Counter,
     pub(crate) commit_seconds: Histogram,
+    pub(crate) backup_age: Gauge<f64, AtomicU64>,
     rules: Gauge,
     pending_rules: Gauge,
     rule_budget: Gauge,
@@ -51,6 +53,12 @@ impl Metrics {
         let install_seconds = Histogram::new(exponential_buckets(0.001, 2.0, 15));
         let help = "From a flood's detection until every enforcer has its rule";
         monitor.register("controller_install_seconds", help, install_seconds.clone());
+        let backup_age: Gauge<f64, AtomicU64> = add(
+            monitor,
+            "backup_age_seconds",
+            "Since the last sound backup began, or infinite if none is known",
+        );
+        backup_age.set(f64::INFINITY);
         Self {
             leads: add(monitor, "leads", "Whether this controller is the leader"),
             has_leader: add(monitor, "has_leader", "Whether this controller is in touch with a leader"),
@@ -81,6 +89,7 @@ impl Metrics {
             rule_budget: add(monitor, "rule_budget", "The most rules that may be in force"),
             paused: add(monitor, "paused", "Whether an operator has paused blocking"),
             drained: add(monitor, "drained", "The nodes that are drained for planned work"),
+            backup_age,
             drained_nodes: BTreeSet::new(),
             commit_seconds,
             install_seconds,

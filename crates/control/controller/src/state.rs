@@ -58,6 +58,7 @@ pub(crate) enum Request {
     BeginDrain(Drain, u64),
     EndDrain(String),
     Upgrade(Order),
+    NoteBackup(Time),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -85,6 +86,8 @@ pub struct State {
     repeats: Repeats,
     pub(crate) hearing: Hearing,
     pub(crate) upgrade: Option<Order>,
+    /// When the last sound backup began.
+    pub(crate) backed_up_at: Option<Time>,
 }
 
 impl Machine for State {
@@ -340,6 +343,10 @@ impl State {
             }
             Request::Upgrade(order) => {
                 self.upgrade = self.upgrade.take().max(Some(order));
+                (Outcome::Nothing, None)
+            }
+            Request::NoteBackup(taken_at) => {
+                self.backed_up_at = Some(taken_at.min(at));
                 (Outcome::Nothing, None)
             }
             Request::AddToken(token) => self.access.add(*token).map(|()| (Outcome::Nothing, None))?,

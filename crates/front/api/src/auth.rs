@@ -223,7 +223,7 @@ pub(crate) async fn authorize(
 /// A route that changes something and is not named here needs an admin.
 fn needed(method: &Method, route: &str) -> Privilege {
     match (method, route) {
-        (_, "/tokens") => Privilege::Admin,
+        (_, "/tokens" | "/backup/{database}") => Privilege::Admin,
         (&Method::GET | &Method::HEAD, _) | (_, "/windows/{epoch}/counts" | "/preview" | "/rules/review") => {
             Privilege::Viewer
         }

@@ -33,7 +33,7 @@ use floodwall_node::seam::{Converter, Step};
 use floodwall_node::{ARCHIVE, Env};
 
 pub use to_v070::blocks::Block;
-pub use trial::{check_stamp, stamp_of, try_out};
+pub use trial::{check_stamp, examine, stamp_of, try_out};
 
 const CONVERTER: Converter = Converter { step_for, replay: log::replay };
 

@@ -54,6 +54,7 @@ pub(crate) fn state(mut old: old::State) -> State {
         // No collector's routers are known until it reports them.
         hearing: Hearing::default(),
         upgrade: None::<()>,
+        backed_up_at: None::<()>,
     })
 }
 

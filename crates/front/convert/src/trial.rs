@@ -1,7 +1,10 @@
 //! Finding out whether this release could take a data folder over, with nothing started.
 
+use std::sync::Arc;
+
 use floodwall_controller::stored::State;
 use floodwall_node::{ARCHIVE, Disk, DiskError};
+use redb::{Database, StorageBackend};
 
 /// Every database, with the stamp that its owner gives it. An upgrade from this build to itself fails if one is out of date.
 const STAMPS: [(&str, u32); 11] = [
@@ -31,15 +34,29 @@ pub fn check_stamp(name: &str, found: u32) -> Result<(), DiskError> {
     }
 }
 
-/// Opens and converts some databases, which must be copies. For a controller's log it also works out the state.
+/// Opens and converts some databases, which must be copies.
 pub async fn try_out(disk: Disk, names: impl Iterator<Item = &str>) -> Result<(), DiskError> {
     let disk = disk.with_converter(crate::CONVERTER);
     for (name, stamp) in names.filter_map(|name| Some((name, stamp_of(name)?))) {
-        let (database, disk) = (disk.open(name, stamp).await?, disk.clone());
-        if name == "raft" {
-            let state = floodwall_consensus::read_state::<State>(&database, &disk);
-            state.map_err(|source| DiskError::Conversion { name: name.into(), source })?;
-        }
+        replay(name, &*disk.open(name, stamp).await?)?;
     }
     Ok(())
+}
+
+/// The same for a file that is only read. It gives `None` for a database that this release does not use. Blocks.
+pub fn examine(
+    name: &str,
+    file: Box<dyn StorageBackend>,
+    checks_pages: bool,
+) -> Result<Option<Arc<Database>>, DiskError> {
+    let Some(stamp) = stamp_of(name) else { return Ok(None) };
+    let database = crate::CONVERTER.examine(name, stamp, file, checks_pages)?;
+    replay(name, &database).map(|()| Some(database))
+}
+
+/// Most of a log's conversion is done only as its state is worked out.
+fn replay(name: &str, database: &Database) -> Result<(), DiskError> {
+    let state =
+        (name == "raft").then(|| floodwall_consensus::read_state::<State>(database, crate::CONVERTER.replay));
+    state.transpose().map(drop).map_err(|source| DiskError::Conversion { name: name.into(), source })
 }

@@ -122,6 +122,10 @@ impl Client {
         })
     }
 
+    pub(crate) fn token(&self) -> &str {
+        &self.token
+    }
+
     /// For requests that work through whole customer files or long periods.
     pub(crate) fn patient(self) -> Self {
         Self { is_patient: true, ..self }

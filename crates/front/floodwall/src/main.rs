@@ -3,6 +3,7 @@
 mod add_rule;
 mod attacks;
 mod audit;
+mod backup;
 mod bench;
 mod bundle;
 mod check;
@@ -115,6 +116,8 @@ enum Command {
     Upgrade(upgrade::Args),
     #[command(hide = true)]
     Trial,
+    /// Write a backup of the running cluster to one file, or check such a file
+    Backup(backup::Args),
     /// Have the whole cluster go on from a backup, with new keys and tokens
     Restore(restore::Args),
     /// Print a shell's completion script
@@ -176,6 +179,7 @@ fn main() -> ExitCode {
         Command::Drain(args) => drain::run(args),
         Command::Upgrade(args) => upgrade::run(args),
         Command::Trial => upgrade::trial::run(),
+        Command::Backup(args) => backup::run(args),
         Command::Restore(args) => restore::run(args),
         Command::Completions { shell } => completions(shell),
         Command::Decode(args) => decode::run(args),

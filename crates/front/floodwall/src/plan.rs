@@ -152,10 +152,8 @@ fn list(cluster: &Cluster, config: &Config, client: &Client) -> Result<()> {
 /// Brings the folder up to the plan in force. Returns that plan's version, and keeps others from the folder meanwhile.
 pub(crate) fn pull(config: &Config, client: &Client) -> Result<(u64, Turn)> {
     let (mut config, turn) = Config::load_to_change(config.dir())?;
-    let plans: Plans = client.get(Route::new("plans"))?;
-    let new = files(client, None)?;
-    let (version, digest) = (new.version, reload::digest(&new.digest)?);
-    for copy in config.pull(history(&config, client, &plans, version)?, texts(new)?, digest)? {
+    let (version, plans, set_aside) = bring_up(&mut config, client)?;
+    for copy in set_aside {
         eprintln!("warning: this folder's own edits are set aside in {}; make them again", copy.display());
     }
     match check_current(&config, &plans) {
@@ -163,6 +161,18 @@ pub(crate) fn pull(config: &Config, client: &Client) -> Result<(u64, Turn)> {
         Err(error) => eprintln!("warning: this folder cannot reload or write bundles yet: {error}"),
     }
     Ok((version, turn))
+}
+
+/// The part of a pull that changes the two files. Returns the plan's version, all plans, and where any edits are set aside.
+pub(crate) fn bring_up(
+    config: &mut Config,
+    client: &Client,
+) -> Result<(u64, Plans, Vec<std::path::PathBuf>)> {
+    let plans: Plans = client.get(Route::new("plans"))?;
+    let new = files(client, None)?;
+    let (version, digest) = (new.version, reload::digest(&new.digest)?);
+    let set_aside = config.pull(history(config, client, &plans, version)?, texts(new)?, digest)?;
+    Ok((version, plans, set_aside))
 }
 
 /// Fails if the folder lacks hooks, keys or tokens that are in force.

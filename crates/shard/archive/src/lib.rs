@@ -4,6 +4,7 @@
 //! runs them away from the thread that detects floods.
 
 mod agreement;
+mod examine;
 mod handle;
 mod index;
 mod keeper;
@@ -24,6 +25,7 @@ mod tests;
 mod versions;
 mod view;
 
+pub use examine::saved_minutes;
 pub use handle::{Archive, Inquiry, Late, Outlook, Respond, Surroundings};
 pub use minute::{Deltas, Draft};
 pub use repair::expiry;

@@ -43,6 +43,8 @@ pub struct Health {
     /// Since it started, it has fetched every minute that a sibling had. On a new disk it has heard both.
     pub caught_up: bool,
     pub saved_minutes: i64,
+    /// The end of the last of those.
+    pub saved_until: Option<Epoch>,
     pub unsaved_minutes: i64,
     /// Those that a sibling has and this replica lacks.
     pub unfetched_minutes: i64,
@@ -82,6 +84,7 @@ impl View {
         Health {
             caught_up: self.caught_up,
             saved_minutes: count(&self.inventory.saved),
+            saved_until: self.inventory.saved.last().map(|run| run.end),
             unfetched_minutes: count(&self.saved_elsewhere),
             unsaved_minutes: self.unsaved.len() as i64,
             failure: self.failure.clone(),

@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod attacks;
+pub mod backup;
 mod baseline;
 mod by_hand;
 pub mod cluster;
@@ -91,6 +92,8 @@ pub(crate) fn all() -> OpenApiRouter<Api> {
         .routes(routes!(drains::list, drains::begin))
         .routes(routes!(drains::end))
         .routes(routes!(upgrade::last, upgrade::begin))
+        .routes(routes!(backup::database))
+        .routes(routes!(backup::note))
         .routes(routes!(problems::list))
         .routes(routes!(live::watch))
 }

@@ -123,3 +123,41 @@ fn a_key_from_before_a_restore_is_refused_and_named_though_no_data_folder_is_lef
     cluster.kill("controller-0");
     fail_in(cluster.dir(), &["run", "controller-0"], "this bundle is from before a restore");
 }
+
+#[test]
+fn a_backup_of_the_running_cluster_brings_back_its_folder_plan_and_rules_after_all_is_lost() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    let (elsewhere, sought) = (tempfile::tempdir().unwrap(), "floodwall_controller_backup_age_seconds ");
+    let file = elsewhere.path().join("backup.tar").display().to_string();
+    let age = |cluster: &Cluster| -> Option<f64> {
+        cluster
+            .get("controller-0", "/metrics")
+            .1
+            .as_str()?
+            .lines()
+            .find_map(|it| it.strip_prefix(sought))?
+            .parse()
+            .ok()
+    };
+    let alert_only = json!({ "alert_only": true, "based_on": 1 });
+    assert_eq!(ask(&cluster, "POST", "reload", alert_only).0, 200);
+    assert_eq!(ask(&cluster, "POST", "rules", json!({ "target": "198.18.0.7" })).0, 200);
+    let config = fs::read(cluster.dir().join("floodwall.toml")).unwrap();
+    assert_eq!(age(&cluster), Some(f64::INFINITY));
+    eventually("a backup", || cluster.command(&["backup", "-o", &file]).status.success().then_some(()));
+    eventually("its age", || age(&cluster).filter(|it| it.is_finite()));
+    assert_eq!(std::os::unix::fs::MetadataExt::mode(&fs::metadata(&file).unwrap()) & 0o777, 0o600);
+    assert_eq!(fs::read(cluster.dir().join("floodwall.toml")).unwrap(), config);
+    assert_eq!(ask(&cluster, "POST", "rules", json!({ "target": "198.18.0.8" })).0, 200);
+
+    stop_all(&mut cluster);
+    put_back(&tempfile::tempdir().unwrap(), cluster.dir());
+    restore(&mut cluster, &["--from", &file]);
+    let rules = ask(&cluster, "GET", "rules", Value::Null).1;
+    assert_eq!(
+        Vec::from_iter(rules["rules"].as_array().unwrap().iter().map(|it| &it["target"])),
+        ["198.18.0.7/32"]
+    );
+    assert!(fs::read_to_string(cluster.dir().join("floodwall.toml")).unwrap().contains("alert_only = true"));
+    assert_eq!(ask(&cluster, "GET", "plans", Value::Null).1["policy"]["alert_only"], true);
+}
