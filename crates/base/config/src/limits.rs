@@ -124,7 +124,8 @@ impl LimitTable {
         let Self { limits: [host, subnet, prefix, ..], built_in, hold_s, warn, .. } = *self;
         let mut limits = Limits { host, subnet, prefix, by_class, built_in, extras: None };
         let [total, outbound] = [TOTAL, OUTBOUND].map(|subject| self.limits[subject].if_set());
-        limits.change_extras(|extras| *extras = Extras { total, outbound, hold_s, warn });
+        limits
+            .change_extras(|extras| *extras = Extras { total, outbound, hold_s, warn, ..Extras::default() });
         limits
     }
 }

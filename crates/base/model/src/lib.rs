@@ -5,6 +5,7 @@ mod busiest;
 mod by_class;
 pub mod chance;
 mod class;
+mod community;
 mod count;
 mod customer_id;
 mod customers;
@@ -43,6 +44,7 @@ pub use bounds::Bounds;
 pub use busiest::Busiest;
 pub use by_class::ByClass;
 pub use class::{Class, ClassSet, Protocol};
+pub use community::{Communities, Community};
 pub use count::{Count, Volume};
 pub use customer_id::{CustomerId, CustomerIds};
 pub use customers::{Customers, Interior, NO_ROW, Row, RowId, customer_mark, subnet_key, subnet_of};
@@ -67,7 +69,7 @@ pub use ranges::Ranges;
 pub use recounts::Recount;
 pub use removal::LargeRemoval;
 pub use rows_print::RowsPrint;
-pub use rule::{Action, Crossing, Filter, Manual, ManualMatch, Reach, RuleId};
+pub use rule::{Action, Crossing, Filter, Manual, ManualMatch, Reach, RuleId, Tag};
 pub use seniority::{Grant, Seniority};
 pub use shape::{
     Blend, Fragment, Headers, LEAST_MTU, LINK_BYTES, LONGEST_PACKET, MOST_LINK_BYTES, PADDED, Portion, Shape,

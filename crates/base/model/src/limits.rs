@@ -119,7 +119,7 @@ pub struct Limits {
 }
 
 /// The settings that have no default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Extras {
     /// The limit for all of the customer's rows together. Each of them has the same.
     pub total: Option<Limit>,
@@ -129,6 +129,9 @@ pub struct Extras {
     pub hold_s: Option<u32>,
     #[serde(default)]
     pub warn: WarnTerms,
+    /// BGP edges add these to the row's routes.
+    #[serde(default)]
+    pub communities: crate::Communities,
 }
 
 impl ClassLimit {
@@ -201,8 +204,12 @@ impl Limits {
         self.extras.as_ref().map(|it| it.warn).unwrap_or_default()
     }
 
+    pub fn communities(&self) -> Option<&crate::Communities> {
+        Some(&self.extras.as_ref()?.communities).filter(|it| !it.is_empty())
+    }
+
     pub fn change_extras(&mut self, change: impl FnOnce(&mut Extras)) {
-        let mut extras = self.extras.as_deref().copied().unwrap_or_default();
+        let mut extras = self.extras.as_deref().cloned().unwrap_or_default();
         change(&mut extras);
         self.extras = (extras != Extras::default()).then(|| extras.into());
     }

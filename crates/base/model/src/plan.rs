@@ -205,6 +205,7 @@ impl Plan {
             240 + 4 * row.customer.len()
                 + 32 * row.limits.by_class.len()
                 + 64 * row.limits.extras.iter().len()
+                + row.limits.communities().map_or(0, |it| 32 + 64 * it.len())
         });
         let routers = exporters.routers.iter().map(|router| {
             let labels = router.labels().map(|label| 60 + 4 * label.len());

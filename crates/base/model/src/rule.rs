@@ -93,6 +93,17 @@ pub struct Manual {
     pub step: Mitigation,
     #[serde(default)]
     pub reach: Option<Reach>,
+    #[serde(default)]
+    pub tags: Vec<Tag>,
+}
+
+/// The communities for one order's routes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tag {
+    /// The order's step, and its match if that is to filter.
+    pub step: Mitigation,
+    pub selector: Option<Selector>,
+    pub communities: crate::Communities,
 }
 
 /// A filter spares its customer's inner rows that accept less than its own row does. An order with an action of its own

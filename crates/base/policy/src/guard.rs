@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use floodwall_model::{Filter, Manual, Mitigation, Plan, Policy, Reach, Threshold};
+use floodwall_model::{Communities, Community, Filter, Manual, Mitigation, Plan, Policy, Reach, Threshold};
 use ipnet::IpNet;
 
 use crate::{Forbidden, Terms, check_width, grounds, less, outermost, remainder, spared_ranges};
@@ -17,6 +17,8 @@ pub struct Guard {
     /// Sorted by prefix, as the plan has them.
     rows: Box<[Row]>,
     terms: Box<[Terms]>,
+    /// Of the rows that have any, by prefix.
+    communities: Box<[(IpNet, Communities)]>,
 }
 
 #[derive(Debug)]
@@ -43,7 +45,14 @@ impl Guard {
         let rows = rows.collect();
         let mut terms: Vec<_> = terms.into_iter().collect();
         terms.sort_unstable_by_key(|(_, number)| *number);
-        Self { policy: policy.clone(), rows, terms: terms.into_iter().map(|(terms, _)| terms).collect() }
+        let communities =
+            customers.rows().iter().filter_map(|row| Some((row.prefix, row.limits.communities()?.clone())));
+        Self {
+            policy: policy.clone(),
+            communities: communities.collect(),
+            rows,
+            terms: terms.into_iter().map(|(terms, _)| terms).collect(),
+        }
     }
 
     /// The same as [`grounds`](crate::grounds()) gives for the plan.
@@ -101,6 +110,13 @@ impl Guard {
     fn consenting(&self, target: IpNet, spared: &[IpNet]) -> Vec<IpNet> {
         let rows = self.rows_at(target).1.filter(|row| !self.terms[row.terms as usize].is_diverted());
         remainder(target, &outermost(rows.map(|row| row.prefix).chain(spared.iter().copied())))
+    }
+
+    /// Those of the narrowest row that holds a target.
+    pub fn communities(&self, target: IpNet) -> &[Community] {
+        let row = (!self.communities.is_empty()).then(|| self.rows_at(target).0).flatten();
+        let place = row.and_then(|row| self.communities.binary_search_by_key(&row.prefix, |it| it.0).ok());
+        place.map_or(&[], |place| &self.communities[place].1)
     }
 
     /// The prefixes of the rows that are narrower than a target and inside it.

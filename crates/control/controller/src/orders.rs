@@ -15,6 +15,7 @@ fn in_words(measures: &[Measure], by_row: Action) -> String {
 pub(crate) fn told(block: &Block, replaces: bool, old: Option<&Rule>, new: &Rule, at: Time) -> String {
     let mut text = in_words(&block.measures, new.filter.action);
     text.extend(block.lasts_seconds.map(|seconds| format!(", for {seconds} s")));
+    text.extend((!block.communities.is_empty()).then(|| format!(", with communities {}", block.communities)));
     text.extend(replaces.then_some(", replacing all earlier orders"));
     for old in old.iter() {
         for order in old.orders.iter().filter(|order| !new.orders.contains(order)) {

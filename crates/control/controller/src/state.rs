@@ -28,6 +28,7 @@ pub struct Proposal {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "each is encoded as soon as it is made")]
 pub(crate) enum Change {
     Rules(Vec<Command>),
     /// The first change after a restore, and whether that named a backup.

@@ -1,7 +1,8 @@
 //! What operators have asked of a target's rule. Each order keeps its own action and its own end.
 
 use floodwall_model::{
-    Action, ClassSet, Manual, ManualMatch, Match, Mitigation, Row, Selector, Threshold, Time,
+    Action, ClassSet, Communities, Manual, ManualMatch, Match, Mitigation, Row, Selector, Tag, Threshold,
+    Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,8 @@ pub struct Order {
     /// As in [`ManualMatch`].
     #[serde(default)]
     pub ending_from: Option<u64>,
+    #[serde(default)]
+    pub communities: Communities,
 }
 
 impl Measure {
@@ -64,7 +67,11 @@ impl Order {
     /// Whether `other` adds nothing to it, at any time, in a row with this action.
     pub(crate) fn holds(&self, other: &Self, by_row: Action) -> bool {
         let outlasts = self.until.is_none_or(|own| other.until.is_some_and(|theirs| theirs <= own));
+        // The same order, given again, brings its own communities.
+        let has_communities = other.communities.iter().all(|it| self.communities.contains(it))
+            || (self.measure, self.until) == (other.measure, other.until);
         outlasts
+            && has_communities
             && match self.measure.as_match(by_row).zip(other.measure.as_match(by_row)) {
                 Some((own, theirs)) => own.holds(theirs),
                 None => self.measure == other.measure,
@@ -95,7 +102,17 @@ impl Order {
             })
         });
         let forced = orders.iter().filter(|it| matches!(it.measure, Measure::Step { is_forced: true, .. }));
-        (!orders.is_empty()).then(|| Manual { matches: matches.collect(), step: step(forced), reach: None })
+        let tags = orders.iter().filter(|it| !it.communities.is_empty()).map(|it| Tag {
+            step: it.measure.step(),
+            selector: it.measure.as_match(Action::Drop).map(|it| it.selector),
+            communities: it.communities.clone(),
+        });
+        (!orders.is_empty()).then(|| Manual {
+            matches: matches.collect(),
+            step: step(forced),
+            reach: None,
+            tags: tags.collect(),
+        })
     }
 
     /// Its match, if that has an action of its own.

@@ -9,7 +9,7 @@ use floodwall_api::routes::review::Review;
 use floodwall_api::routes::rule::Rule;
 use floodwall_config::parse_network;
 use floodwall_config::rate::{self, Unit};
-use floodwall_model::{Action, Class, Mitigation, Protocol, Selector};
+use floodwall_model::{Action, Class, Community, Mitigation, Protocol, Selector};
 use ipnet::IpNet;
 use ureq::http::Method;
 
@@ -26,7 +26,7 @@ pub(crate) struct Add {
     #[arg(value_parser = parse_network, required_unless_present = "link")]
     target: Option<IpNet>,
     /// In place of a target, drop what is matched on the fewest rows that bring this link under `link_alert`
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["target", "rate_limit", "divert", "blackhole", "replace"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["target", "rate_limit", "divert", "blackhole", "replace", "communities"])]
     link: Option<String>,
     /// Match these packets: a protocol, and any of src, src-port, dst-port, length, flags and fragment, such as
     /// 'udp src-port 53 length 1024-1535' or 'tcp flags syn,!ack'. It may be repeated [default: everything]
@@ -50,6 +50,9 @@ pub(crate) struct Add {
     /// Drop all of the target's traffic with a blackhole route
     #[arg(long, conflicts_with_all = FILTERING)]
     blackhole: bool,
+    /// Add these BGP communities to its routes, such as 64500:666. It may be repeated
+    #[arg(long = "community", value_name = "LIST", value_delimiter = ',')]
+    communities: Vec<Community>,
     /// End it after this long, such as 2h [default: when the rule is withdrawn]
     #[arg(long = "for", value_name = "DURATION", value_parser = parse_seconds)]
     seconds: Option<NonZeroU32>,
@@ -89,6 +92,7 @@ pub(crate) fn run(add: Add, client: &Client, by: Option<String>, json: bool) -> 
             (_, true) => Mitigation::Blackhole,
             _ => Mitigation::Filter,
         },
+        communities: add.communities,
         expires_in_s: add.seconds,
         by,
         comment: add.comment,

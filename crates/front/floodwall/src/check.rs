@@ -98,6 +98,7 @@ fn describe(
         },
         "hold_s": limits.hold_s(),
         "warnings": std::collections::BTreeMap::from_iter(floodwall_config::warn_settings(limits.warn())),
+        "communities": limits.communities().cloned().unwrap_or_default(),
         "built_in": floodwall_config::built_in_limits(limits),
         "action": action,
         "alert_only": alert_only,

@@ -91,3 +91,52 @@ fn one_rule_is_filtered_diverted_and_blackholed_and_steps_back_across_a_leader_k
     }
     assert!(ids.iter().all(|id| *id == ids[0]), "{ids:?}");
 }
+
+#[test]
+#[ignore = "needs root, gobgpd and bird2"]
+fn the_communities_of_a_row_and_of_each_order_reach_bird_on_their_own_routes() {
+    let speakers = Speakers::start();
+    let customers = "customer,prefix,divert,communities\nacme,198.18.0.0/16,,64500:1\nacme,198.18.9.0/24,,\nbolt,198.19.0.0/16,yes,7:8:9\n";
+    let mut cluster = Cluster::init(
+        env!("CARGO_BIN_EXE_floodwall"),
+        Spec { customers: customers.into(), ..Spec::default() },
+    );
+    let edit = |cluster: &Cluster, file, old, new| {
+        let path = cluster.dir().join(file);
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace(old, new)).unwrap();
+    };
+    edit(&cluster, "floodwall.toml", r#"name = "enforcer-0""#, EDGE);
+    cluster.start_all();
+    for order in [
+        &["198.18.0.7", "--match=udp", "--community=64500:2"][..],
+        &["198.18.0.7", "--match=gre"],
+        &["198.18.9.7", "--blackhole", "--community=64500:3,blackhole"],
+        &["198.19.0.7", "--divert", "--community=64500:4"],
+        &["198.19.0.8", "--divert", "--community=64500:5"],
+    ] {
+        eventually("an order", || {
+            cluster.command(&[&["rules", "add"], order].concat()).status.success().then_some(())
+        });
+    }
+    let expect = |route: &str, communities: &str| {
+        eventually(&format!("{route} with {communities}"), || {
+            let received = speakers.received();
+            let found = received.iter().find(|(it, _)| **it == *route)?.1;
+            let lists = found
+                .split("; ")
+                .filter(|it| it.starts_with("community") || it.starts_with("large_community"));
+            (Vec::from_iter(lists).join("; ") == communities).then_some(())
+        });
+    };
+    let [udp, gre] = [17, 47].map(|number| format!("flow4 {{ dst 198.18.0.7/32; proto {number}; }}"));
+    expect(&udp, "community: (64500,1) (64500,2)");
+    expect(&gre, "community: (64500,1)");
+    expect("198.18.9.7/32", "community: (65535,666) (65535,65281) (64500,3)");
+    expect("flow4 { dst 198.18.9.7/32; }", "community: (64500,3) (65535,666)");
+    expect("198.19.0.0/24", "community: (64500,777) (64500,4) (64500,5); large_community: (7, 8, 9)");
+    expect("flow4 { dst 198.19.0.8/32; }", "community: (64500,5); large_community: (7, 8, 9)");
+
+    edit(&cluster, "customers.csv", "64500:1", "64500:11");
+    eventually("a reload", || cluster.command(&["reload"]).status.success().then_some(()));
+    expect(&udp, "community: (64500,2) (64500,11)");
+}

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use floodwall_model::{Action, Customers, Limit, Row, Unit};
+use floodwall_model::{Action, Communities, Customers, Limit, Row, Unit};
 use ipnet::IpNet;
 
 use super::escalation::{self, StepCells};
@@ -11,7 +11,7 @@ use super::{RowKey, parse_line};
 use crate::{LimitTable, SourceFile, rate};
 
 /// What a row's cells set.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(super) struct Settings {
     pub(super) limits: LimitTable,
     pub(super) action: Action,
@@ -19,13 +19,16 @@ pub(super) struct Settings {
     pub(super) by_protocol: bool,
     pub(super) divert: StepCells,
     pub(super) blackhole: StepCells,
+    pub(super) communities: Communities,
 }
 
 impl Settings {
     pub(super) fn row(self, customer: String, prefix: IpNet) -> Result<Row, String> {
-        let Self { limits, action, alert_only, by_protocol, divert, blackhole } = self;
+        let Self { limits, action, alert_only, by_protocol, divert, blackhole, communities } = self;
+        let mut limits = limits.limits();
+        limits.change_extras(|extras| extras.communities = communities);
         let escalation = escalation::read(divert, blackhole)?;
-        Ok(Row { customer, prefix, limits: limits.limits(), action, alert_only, by_protocol, escalation })
+        Ok(Row { customer, prefix, limits, action, alert_only, by_protocol, escalation })
     }
 }
 
@@ -37,7 +40,7 @@ pub(super) fn by_customer(source: &SourceFile, general: Settings) -> HashMap<Str
     };
     (records.map_while(Result::ok))
         .filter(|(_, record)| matches!(RowKey::of(record, &header), Some(RowKey::Defaults(_))))
-        .filter_map(|(_, record)| parse_line(&record, &header, general).ok())
+        .filter_map(|(_, record)| parse_line(&record, &header, general.clone()).ok())
         .map(|line| (line.customer, line.settings))
         .collect()
 }

@@ -7,7 +7,7 @@ use csv::{StringRecord, Terminator, WriterBuilder};
 use super::header::{Column, Header};
 use super::sync::retire_comments;
 use super::write::{as_text_cell, from_text_cell, name_cell};
-use super::{RowKey, is_filler, name_of, parse_flag};
+use super::{RowKey, is_filler, name_of, parse_communities, parse_flag};
 use crate::limits::LimitName;
 use crate::{Error, SourceFile, hold, rate};
 
@@ -60,6 +60,7 @@ pub(crate) fn plain_form(heading: &str, cell: &str, decimal: char) -> String {
             let mut terms = Default::default();
             key.read(cell, decimal, &mut terms).map(|()| key.written(terms).unwrap_or("off".into()))
         }
+        Some(Column::Communities) => parse_communities(cell).map(|it| it.to_string()),
         _ => return cell.into(),
     };
     value.unwrap_or_else(|_| cell.into())

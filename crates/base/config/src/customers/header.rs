@@ -26,6 +26,7 @@ pub(super) enum Column {
     Filter,
     Hold,
     Warn(WarnKey),
+    Communities,
     /// Whether the customer accepts a step, or with a unit, from which size.
     Divert(Option<Unit>),
     Blackhole(Option<Unit>),
@@ -35,7 +36,7 @@ pub(super) enum Column {
     Blank,
 }
 
-const NAMED: [(&str, Column); 15] = [
+const NAMED: [(&str, Column); 16] = [
     ("customer", Column::Customer),
     ("prefix", Column::Prefix),
     ("action", Column::Action),
@@ -45,6 +46,7 @@ const NAMED: [(&str, Column); 15] = [
     (WarnKey::NAMED[0].0, Column::Warn(WarnKey::NAMED[0].1)),
     (WarnKey::NAMED[1].0, Column::Warn(WarnKey::NAMED[1].1)),
     (WarnKey::NAMED[2].0, Column::Warn(WarnKey::NAMED[2].1)),
+    ("communities", Column::Communities),
     ("divert", Column::Divert(None)),
     ("divert_pps", Column::Divert(Some(Unit::Packets))),
     ("divert_bps", Column::Divert(Some(Unit::Bits))),

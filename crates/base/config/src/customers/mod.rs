@@ -17,7 +17,7 @@ mod write;
 use std::collections::HashMap;
 
 use csv::StringRecord;
-use floodwall_model::{Action, Customers};
+use floodwall_model::{Action, Communities, Customers};
 
 pub use self::defaults::idle_defaults;
 use self::defaults::{Settings, Totals};
@@ -55,7 +55,7 @@ pub(crate) fn parse_at_most(
     unread::check_titles(source, &header)?;
     let (mut rows, mut problems, mut offsets) = (Vec::new(), Vec::new(), HashMap::new());
     let general = Settings { limits: *defaults, ..Settings::default() };
-    let (by_customer, mut totals) = (defaults::by_customer(source, general), Totals::default());
+    let (by_customer, mut totals) = (defaults::by_customer(source, general.clone()), Totals::default());
     let with_defaults = Spellings::of(by_customer.keys().map(String::as_str));
     for record in records {
         let (span, record) = record?;
@@ -69,8 +69,8 @@ pub(crate) fn parse_at_most(
         }
         let name = (!by_customer.is_empty()).then(|| name_of(&record, &header)).flatten();
         let settings = name.and_then(|name| by_customer.get(&name)).unwrap_or(&general);
-        let row =
-            parse_line(&record, &header, *settings).and_then(|Line { customer, key, settings, total }| {
+        let row = parse_line(&record, &header, settings.clone()).and_then(
+            |Line { customer, key, settings, total }| {
                 if let Some(first) = offsets.insert(key.clone(), offset) {
                     return Err(format!("{key} is already on line {}", source.line(first)));
                 }
@@ -84,7 +84,8 @@ pub(crate) fn parse_at_most(
                         escalation::read(settings.divert, settings.blackhole).map(|_| None)
                     }
                 }
-            });
+            },
+        );
         match row {
             Ok(row) => {
                 unread::check_quotes(source, &header, span, &record)?;
@@ -239,6 +240,7 @@ fn parse_line(record: &StringRecord, header: &Header, mut settings: Settings) ->
             }),
             Column::Hold => settings.limits.read_hold(cell, header.decimal),
             Column::Warn(key) => key.read(cell, header.decimal, &mut settings.limits.warn),
+            Column::Communities => parse_communities(cell).map(|to| settings.communities = to),
             Column::Action => parse_action(cell, header.decimal).map(|to| settings.action = to),
             Column::AlertOnly => parse_flag(cell).map(|to| settings.alert_only = to),
             Column::Filter => parse_filter(cell).map(|to| settings.by_protocol = to),
@@ -337,6 +339,17 @@ fn parse_action(text: &str, decimal: char) -> Result<Action, String> {
         UNLIMITED => Err(unknown()),
         bps => Ok(Action::RateLimit { bps }),
     }
+}
+
+/// Reads a list, or `none`. A spreadsheet takes `64500:20` for a time and saves `64500:20:00`, which would pass for another community.
+fn parse_communities(cell: &str) -> Result<Communities, String> {
+    let words = cell.trim_start_matches('\'').split(|c: char| c.is_whitespace() || ",;".contains(c));
+    let read = |word: &str| match word.split(':').any(|part| part.len() > 1 && part.starts_with('0')) {
+        true => Err(format!("{word:?} looks like a time; have the spreadsheet treat this column as text")),
+        false => word.to_ascii_lowercase().parse(),
+    };
+    let all = words.filter(|word| !word.is_empty() && !cell.eq_ignore_ascii_case("none")).map(read);
+    Communities::new(all.collect::<Result<Vec<_>, _>>()?)
 }
 
 /// Whether automatic rules are to match whole protocols and signatures.

@@ -365,3 +365,23 @@ fn a_bare_address_beside_a_column_of_lengths_or_masks_is_refused() {
         assert!(read(format!("customer,prefix,#{heading}\nbolt,198.19.0.7,{cell}\n")).is_ok());
     }
 }
+
+#[test]
+fn communities_are_inherited_written_back_and_refused_where_a_spreadsheet_took_them_for_a_time() {
+    let read = |cell: &str| {
+        let text = format!("customer,prefix,communities\na,*,1:2\na,10.0.0.0/24,\"{cell}\"\n");
+        let parse =
+            |text| parse_customers(&SourceFile { path: "c.csv".into(), text }, &LimitTable::default());
+        let customers = parse(text).ok()?;
+        assert_eq!(parse(write_customers(customers.rows())).unwrap().rows(), customers.rows());
+        Some(customers.rows()[0].limits.communities().map(ToString::to_string).unwrap_or_default())
+    };
+    for (cell, all) in
+        [("", "1:2"), ("None", ""), ("7:0:1, No-Export;64500:20 7:0:1", "64500:20 65535:65281 7:0:1")]
+    {
+        assert_eq!(read(cell).unwrap(), all);
+    }
+    for cell in ["64500:20:00", "2687.9625", "70000:1", "none 1:2", "1:1 1:2 1:3 1:4 1:5 1:6 1:7 1:8 1:9"] {
+        assert_eq!(read(cell), None, "{cell}");
+    }
+}

@@ -48,6 +48,7 @@ pub fn settings_of(row: &Row) -> Vec<(String, String)> {
     cells.push(("filter".into(), if row.by_protocol { "protocol" } else { "matches" }.into()));
     cells.extend(row.limits.hold_s().map(|seconds| ("hold".into(), format!("{seconds}s"))));
     cells.extend(crate::warn_settings(row.limits.warn()));
+    cells.extend(row.limits.communities().map(|it| ("communities".into(), it.to_string())));
     cells.extend(escalation::cells(row.escalation));
     cells
 }

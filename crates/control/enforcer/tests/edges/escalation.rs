@@ -116,7 +116,7 @@ async fn rows_that_have_not_opted_in_are_diverted_by_an_admin_and_leave_anothers
     rig.replan(|_| {});
     let ordered = |step| Filter {
         classes: ClassSet::NONE,
-        manual: Some(Manual { reach: None, matches: Vec::new(), step }.into()),
+        manual: Some(Manual { step, ..Manual::default() }.into()),
         ..at(Mitigation::Divert, target)
     };
     rig.install(1, &[ordered(Mitigation::Divert)]).await;

@@ -44,8 +44,16 @@ impl Ledger {
             // One that is given again keeps its turn at a full edge.
             let since =
                 before.iter().find(|old| old.measure == measure).map_or(self.version + 1, |it| it.since);
-            let comment = Some(block.comment.clone());
-            let new = Order { measure, by: block.by.clone(), comment, since, until, ending_from: None };
+            let (comment, communities) = (Some(block.comment.clone()), block.communities.clone());
+            let new = Order {
+                measure,
+                by: block.by.clone(),
+                comment,
+                since,
+                until,
+                ending_from: None,
+                communities,
+            };
             let mut binding =
                 orders.iter().filter(|old| !(may_divert && old.measure.would_redirect(measure)));
             is_in_vain &= binding.any(|old| old.holds(&new, by_row) && !new.holds(old, by_row));

@@ -285,3 +285,20 @@ fn a_drop_adds_to_an_order_that_follows_the_row_if_a_diversion_can_take_that_one
         assert!(rig.apply(Command::Block(order("udp src-port 123 length 468", None))).is_err());
     }
 }
+
+#[test]
+fn an_order_keeps_its_communities_beside_a_wider_one_and_changes_them_when_it_is_given_again() {
+    let mut rig = Rig::new();
+    let mut give = |text, communities: &str| {
+        let communities =
+            floodwall_model::Communities::new(communities.split_whitespace().map(|it| it.parse().unwrap()));
+        let rule =
+            rig.apply(Command::Block(Block { communities: communities.unwrap(), ..order(text, None) }));
+        let tags = rule.unwrap().unwrap().filter.manual.as_ref().unwrap().tags.clone();
+        Vec::from_iter(tags.iter().map(|it| format!("{}: {}", it.selector.unwrap(), it.communities)))
+    };
+    assert_eq!(give("udp src-port 53", "1:1"), ["udp src-port 53: 1:1"]);
+    assert_eq!(give("udp", ""), ["udp src-port 53: 1:1"]);
+    assert_eq!(give("udp src-port 53", "1:2"), ["udp src-port 53: 1:2"]);
+    assert_eq!(give("udp", "1:2 1:3"), ["udp: 1:2 1:3"]);
+}

@@ -47,6 +47,9 @@ pub struct Prefix {
     /// Those of `unusual`, `unusual_floor_bps` and `warn_at` that are set, as the customer file writes them.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub warnings: BTreeMap<String, String>,
+    /// BGP edges add these to its routes.
+    #[serde(default)]
+    pub communities: Vec<String>,
     /// The customer accepts a diversion to a scrubbing centre.
     pub divert: bool,
     /// The size that a flood must exceed for that. Null if every rule is diverted, or none.
@@ -84,6 +87,13 @@ impl Prefix {
             filter: if row.by_protocol { "protocol" } else { "matches" }.into(),
             hold_s: row.limits.hold_s(),
             warnings: floodwall_config::warn_settings(row.limits.warn()).collect(),
+            communities: row
+                .limits
+                .communities()
+                .iter()
+                .flat_map(|it| it.iter())
+                .map(ToString::to_string)
+                .collect(),
             alert_only: row.alert_only || plan.policy.alert_only,
             divert: row.escalation.divert != Threshold::Never,
             divert_above: row.escalation.divert.size().map(Rate::from),

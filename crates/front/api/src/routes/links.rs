@@ -171,7 +171,8 @@ pub(super) async fn relieve(
         // Each row is a change of its own, which a repeated request must not make twice.
         let key = actor.key.map(|key| xxh3_64_with_seed(target.to_string().as_bytes(), key));
         let deed = rules::deed(&Actor { key, ..actor.clone() }, "block", String::new(), &by, &comment);
-        let block = Block { target, measures, lasts_seconds, revision: None, by, comment };
+        let communities = Default::default();
+        let block = Block { target, measures, lasts_seconds, revision: None, by, comment, communities };
         match rules::command(&api, deed, Command::Block(block)).await {
             Ok(Json(rule)) => row.rule = Some(rule),
             Err(error) => row.error = Some(error.to_string()),

@@ -2,7 +2,9 @@
 
 use std::num::NonZeroU32;
 
-use floodwall_model::{Action, Class, ClassSet, JsonMatch, Match, Mitigation, Privilege, Protocol};
+use floodwall_model::{
+    Action, Class, ClassSet, Communities, Community, JsonMatch, Match, Mitigation, Privilege, Protocol,
+};
 use floodwall_rules::{Block, Measure};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -36,6 +38,10 @@ pub struct NewRule {
     #[serde(default)]
     #[schema(value_type = String)]
     pub mitigation: Mitigation,
+    /// BGP communities for its routes, such as `64500:666`, beside the edge's and the row's. They need an admin's token.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub communities: Vec<Community>,
     /// End what is asked for here after so many seconds.
     #[schema(value_type = Option<u32>)]
     pub expires_in_s: Option<NonZeroU32>,
@@ -54,7 +60,12 @@ pub struct NewRule {
 impl NewRule {
     /// The command for it, so far signed by nobody.
     pub(super) fn block(&self, privilege: Privilege) -> Result<Block, Error> {
+        // They can send a route to other networks.
+        if !self.communities.is_empty() && privilege != Privilege::Admin {
+            return Err(Error::Forbidden("communities need the role admin".into()));
+        }
         Ok(Block {
+            communities: Communities::new(self.communities.iter().copied()).map_err(Error::Invalid)?,
             target: network(&self.target)?,
             measures: self.measures(privilege).map_err(Error::Invalid)?,
             lasts_seconds: self.expires_in_s.map(NonZeroU32::get),

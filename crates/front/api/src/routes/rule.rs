@@ -142,6 +142,9 @@ pub struct Order {
     pub comment: String,
     #[schema(value_type = Option<i64>)]
     pub expires_at: Option<Time>,
+    /// BGP edges add these to its routes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub communities: Vec<String>,
 }
 
 impl Order {
@@ -152,8 +155,9 @@ impl Order {
             }
             Measure::Step { step, .. } => (step.to_string(), None),
         };
+        let communities = order.communities.iter().map(ToString::to_string).collect();
         let comment = order.comment.clone().unwrap_or_default();
-        Self { what, rate_limit_bps, by: order.by.clone(), comment, expires_at: order.until }
+        Self { what, rate_limit_bps, by: order.by.clone(), comment, expires_at: order.until, communities }
     }
 }
 

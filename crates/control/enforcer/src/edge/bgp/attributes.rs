@@ -6,7 +6,9 @@ use floodwall_config::edge::{Community, RouteTarget};
 
 use super::nlri::octets;
 
+const COMMUNITIES: u8 = 8;
 const EXTENDED_COMMUNITIES: u8 = 16;
+const LARGE_COMMUNITIES: u8 = 32;
 const WELL_KNOWN: u8 = 0x40;
 const OPTIONAL: u8 = 0xc0;
 
@@ -14,8 +16,6 @@ const OPTIONAL: u8 = 0xc0;
 pub(super) fn common(next_hop: IpAddr, communities: &[Community]) -> Vec<Vec<u8>> {
     const ORIGIN: u8 = 1;
     const NEXT_HOP: u8 = 3;
-    const COMMUNITIES: u8 = 8;
-    const LARGE_COMMUNITIES: u8 = 32;
     const IGP: u8 = 0;
 
     let (mut standard, mut large) = (Vec::new(), Vec::new());
@@ -75,6 +75,11 @@ pub(super) fn actions(attributes: &[Vec<u8>]) -> Actions {
     let extended = attributes.iter().filter(|attribute| attribute.get(1) == Some(&EXTENDED_COMMUNITIES));
     let communities = extended.flat_map(|attribute| attribute.as_rchunks().1).copied();
     communities.filter(|community: &[u8; 8]| matches!(community, [0x80..=0x82, ..])).collect()
+}
+
+/// The attributes that hold a route's standard and large communities.
+pub(super) fn communities(attributes: &[Vec<u8>]) -> impl Iterator<Item = &u8> {
+    attributes.iter().filter(|it| matches!(it.get(1), Some(&(COMMUNITIES | LARGE_COMMUNITIES)))).flatten()
 }
 
 fn attribute(flags: u8, kind: u8, value: &[u8]) -> Vec<u8> {

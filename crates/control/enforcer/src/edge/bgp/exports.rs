@@ -112,7 +112,7 @@ impl Exports {
         gobgp: &mut Gobgp,
         sessions: &[Session],
         gate: &Gate,
-        Table { ours, others_best }: &Table,
+        Table { ours, others_best, communities }: &Table,
     ) -> Unsent {
         let open = || sessions.iter().enumerate().filter(|(_, it)| it.bar.is_none());
         let mut before = std::mem::take(&mut self.by_neighbour);
@@ -122,7 +122,7 @@ impl Exports {
 
         let (digests, policy) = (ours.iter().map(digest).collect_vec(), Some(gate.digest()));
         let best = ours.keys().zip(&digests).filter(|(key, _)| !others_best.contains(key));
-        let all = best.fold(0, |all: u64, (_, digest)| all.wrapping_add(*digest));
+        let all = best.fold(*communities, |all: u64, (_, digest)| all.wrapping_add(*digest));
         let (began, mut listings) = (Instant::now(), BTreeMap::<_, Arc<Listing>>::new());
         let (in_turn, mut unsent) =
             (open().sorted_by_key(|(_, it)| self.by_neighbour[&it.neighbour].read_at), Unsent::default());

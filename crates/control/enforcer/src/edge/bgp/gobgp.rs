@@ -111,6 +111,8 @@ pub(super) struct Table {
     pub(super) ours: BTreeMap<Key, Actions>,
     /// Where the best route, which alone is advertised, is not ours, or where there is none.
     pub(super) others_best: BTreeSet<Key>,
+    /// A digest of which communities each of ours has, since a policy may go by those.
+    pub(super) communities: u64,
 }
 
 impl Gobgp {
@@ -268,6 +270,9 @@ impl Gobgp {
             let is_ours = path.identifier == PATH_IDENTIFIER && path.neighbor_ip == no_neighbour;
             if is_ours {
                 table.ours.insert(key.clone(), attributes::actions(&path.pattrs_binary));
+                let tagged = key.nlri.iter().chain(attributes::communities(&path.pattrs_binary)).copied();
+                table.communities =
+                    table.communities.wrapping_add(xxhash_rust::xxh3::xxh3_64(&Vec::from_iter(tagged)));
             }
             if is_ours != path.best && is_wanted {
                 table.others_best.insert(key);

@@ -4,7 +4,7 @@
 //! its filter spares. A trusted source gets a route with no action, which routers try first because it names a source.
 //! While the edge has room, drops also leave that source out, which takes dozens of routes each.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use floodwall_config::edge::{Bgp, Community, Divert, Flowspec};
@@ -16,6 +16,7 @@ use itertools::Itertools;
 use super::attributes;
 use super::flows::{Flow, Untrusted, Verb};
 use super::nlri::{self, Key};
+use super::tags::{self, Ordered, Tags};
 use crate::edge::Terms;
 use crate::wanted::Filters;
 
@@ -37,25 +38,41 @@ pub(super) enum Job {
     Step,
 }
 
-pub(super) fn flowspec(flows: &[(IpNet, Vec<Flow>)], terms: Terms<'_>, settings: &Flowspec) -> Routes {
-    let common = attributes::common(Ipv4Addr::UNSPECIFIED.into(), &settings.communities);
+pub(super) fn flowspec(
+    flows: &[(IpNet, Vec<Flow>)],
+    filters: &Filters,
+    terms: Terms<'_>,
+    settings: &Flowspec,
+) -> Routes {
+    let common = |tags: &Tags| {
+        attributes::common(Ipv4Addr::UNSPECIFIED.into(), &tags::beside(&settings.communities, tags))
+    };
+    let ordered = Ordered::among(filters);
     let (mut routes, untrusted) = (Routes::new(), Untrusted::new(terms.trusted));
     for &(destination, ref flows) in flows {
-        let route = |job, action: Option<Vec<u8>>| Route {
-            attributes: common.iter().cloned().chain(action).collect(),
+        let tags_of = |flow| ordered.of_flow(flow, destination, terms.guard);
+        let route = |job, action: Option<Vec<u8>>, tags: Tags| Route {
+            attributes: common(&tags).into_iter().chain(action).collect(),
             destination,
             job,
         };
         let trusted = terms.trusted_by(destination).map(|source| Key::between(source, destination));
-        routes.extend(trusted.map(|key| (key, route(Job::Spare, None))));
+        // It must go wherever a block goes.
+        routes.extend(
+            trusted.map(|key| (key, route(Job::Spare, None, flows.iter().flat_map(tags_of).collect()))),
+        );
         // A drop that is cut up can come to match just what a rate limit does, and then takes its place.
         for flow @ Flow { selectors, verb, .. } in flows.iter().sorted_by_key(|it| it.avoids_trusted) {
             let classes = selectors.iter().map(|it| it.classes()).reduce(|all, more| all | more);
             let route = match *verb {
-                Verb::Allow(bps) => {
-                    route(Job::Filter(classes.unwrap_or(ClassSet::ALL)), Some(attributes::traffic_rate(bps)))
+                Verb::Allow(bps) => route(
+                    Job::Filter(classes.unwrap_or(ClassSet::ALL)),
+                    Some(attributes::traffic_rate(bps)),
+                    tags_of(flow),
+                ),
+                Verb::Redirect => {
+                    route(Job::Step, settings.redirect.map(attributes::redirect), tags_of(flow))
                 }
-                Verb::Redirect => route(Job::Step, settings.redirect.map(attributes::redirect)),
             };
             let keys = keys(flow, destination, &untrusted, settings).into_iter();
             routes.extend(keys.map(|key| (key, route.clone())));
@@ -75,23 +92,30 @@ pub(super) fn keys(flow: &Flow, destination: IpNet, untrusted: &Untrusted, setti
 pub(super) fn unicast(filters: &Filters, guard: &Guard, settings: &Bgp) -> Routes {
     let prefixes = |step| {
         let at_step = filters.values().filter(move |filter| filter.step() == step);
-        at_step.flat_map(|filter| prefixes(filter, guard, settings))
+        let mut all = BTreeMap::<_, Tags>::new();
+        for filter in at_step {
+            for prefix in prefixes(filter, guard, settings) {
+                all.entry(prefix).or_default().extend(tags::of_step(filter, prefix, guard));
+            }
+        }
+        all.into_iter()
     };
     let mut routes = Routes::new();
     if let Some(it) = &settings.blackhole {
-        routes.extend(
-            prefixes(Mitigation::Blackhole)
-                .map(|to| via(to, it.next_hop_v4, it.next_hop_v6, &it.communities)),
-        );
+        routes.extend(prefixes(Mitigation::Blackhole).map(|(to, tags)| {
+            via(to, it.next_hop_v4, it.next_hop_v6, &tags::beside(&it.communities, &tags))
+        }));
     }
     if let Some(it) = &settings.divert {
         // A diversion inside a blackhole would be the longer route, and let the larger flood back in.
-        let is_open = |prefix: &IpNet| {
+        let is_open = |(prefix, _): &(IpNet, Tags)| {
             std::iter::successors(Some(*prefix), IpNet::supernet)
                 .all(|it| !routes.contains_key(&Key::unicast(it)))
         };
-        let open: BTreeSet<_> = prefixes(Mitigation::Divert).filter(is_open).collect();
-        routes.extend(open.into_iter().map(|to| via(to, it.next_hop_v4, it.next_hop_v6, &it.communities)));
+        let open: Vec<_> = prefixes(Mitigation::Divert).filter(is_open).collect();
+        routes.extend(open.into_iter().map(|(to, tags)| {
+            via(to, it.next_hop_v4, it.next_hop_v6, &tags::beside(&it.communities, &tags))
+        }));
     }
     routes
 }

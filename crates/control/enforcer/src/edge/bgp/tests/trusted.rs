@@ -63,8 +63,12 @@ fn drops_that_avoid_trusted_sources_still_let_the_stricter_of_any_matches_win() 
         let matches: Vec<Match> = (0..7).map(|_| dice.any_match()).collect();
         let cut = flows(&Part::all_of(matches.iter().copied()), &[]).into_iter().map(Flow::avoiding_trusted);
         let flows = [(net("10.0.0.7/32"), cut.collect())];
-        let router =
-            Router::new(&routes::flowspec(&flows, bench.terms(), bench.settings.flowspec.as_ref().unwrap()));
+        let router = Router::new(&routes::flowspec(
+            &flows,
+            &Default::default(),
+            bench.terms(),
+            bench.settings.flowspec.as_ref().unwrap(),
+        ));
         for packet in (0..200).map(|_| dice.any_packet()) {
             let due = packet.allowance(&matches).filter(|_| !bench.trusted[0].contains(&packet.src));
             assert_eq!(router.verdict(packet), due.map_or(Verdict::Pass, Verdict::Allow), "seed {seed}");
