@@ -24,6 +24,53 @@ pub struct Hook {
 pub enum HookKind {
     Webhook(Webhook),
     Script(Script),
+    Syslog(Syslog),
+}
+
+#[derive(Clone, Debug)]
+pub struct Syslog {
+    pub transport: Transport,
+    /// A name, or an address with no brackets.
+    pub host: String,
+    pub port: u16,
+    pub events: BTreeSet<HookEvent>,
+    /// For one attempt.
+    pub timeout: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Transport {
+    Udp,
+    Tcp,
+    Tls,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum HookEvent {
+    Rule,
+    Alert,
+    Audit,
+}
+
+impl Syslog {
+    fn at(url: &str, events: BTreeSet<HookEvent>, timeout: Duration) -> Option<Self> {
+        let (transport, usual_port, rest) = match url.split_once("://")? {
+            ("udp", rest) => (Transport::Udp, 514, rest),
+            ("tcp", rest) => (Transport::Tcp, 514, rest),
+            ("tls", rest) => (Transport::Tls, 6514, rest),
+            _ => return None,
+        };
+        let (host, port) = match rest.rsplit_once(':').filter(|_| !rest.ends_with(']')) {
+            Some((host, port)) => (host, port.parse().ok().filter(|port| *port > 0)?),
+            None => (rest, usual_port),
+        };
+        let host = match host.strip_prefix('[').and_then(|it| it.strip_suffix(']')) {
+            Some(address) => address.parse::<std::net::Ipv6Addr>().ok().map(|_| address),
+            None => host.split('.').all(is_plain).then_some(host),
+        };
+        Some(Self { transport, host: host?.into(), port, events, timeout })
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -68,6 +115,8 @@ pub enum HookFormat {
     Slack,
     /// An event for PagerDuty's Events API v2.
     Pagerduty,
+    /// Messages as in RFC 5424.
+    Syslog,
 }
 
 impl HookFormat {
@@ -103,6 +152,7 @@ struct Table {
     timeout_s: Option<u64>,
     #[serde(default)]
     wait_for_sources: bool,
+    events: Option<BTreeSet<HookEvent>>,
 }
 
 impl TryFrom<Table> for Hook {
@@ -119,6 +169,7 @@ impl TryFrom<Table> for Hook {
             dashboard_url,
             timeout_s,
             wait_for_sources,
+            events,
         } = table;
         let refuse = |cause: &str| Err(format!("hook {name:?}: {cause}"));
         if !is_plain(&name) {
@@ -143,6 +194,19 @@ impl TryFrom<Table> for Hook {
             );
         }
         let timeout = timeout_s.map(Duration::from_secs);
+        if events.as_ref().is_some_and(|events| events.is_empty() || format != HookFormat::Syslog) {
+            return refuse("events is for the format syslog, and lists some of rule, alert and audit");
+        }
+        if format == HookFormat::Syslog {
+            let events = events.unwrap_or([HookEvent::Rule, HookEvent::Alert, HookEvent::Audit].into());
+            let url = url.filter(|_| url_file.is_none() && token_file.is_none() && command.is_none());
+            return match url.and_then(|url| Syslog::at(&url, events, timeout.unwrap_or(DEFAULT_TIMEOUT))) {
+                Some(syslog) => Ok(Self { name, kind: HookKind::Syslog(syslog), waits_for_sources: false }),
+                None => refuse(
+                    "the format syslog takes a url such as udp://HOST:514, tcp://HOST:514 or tls://HOST:6514, and no file or command",
+                ),
+            };
+        }
         let (has_token, is_pagerduty) = (token_file.is_some(), format == HookFormat::Pagerduty);
         let webhook = |url| {
             let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT);
@@ -212,6 +276,10 @@ mod tests {
             ("url = 'http://a'\nformat = 'slack'\ndashboard_url = 'b.example'", "dashboard_url is an http"),
             ("command = ['b']\ntoken_file = 'c'", "token_file is for a URL"),
             ("url = 'http://a'\nformat = 'slack'\nwait_for_sources = true", "is for the format json"),
+            ("url = 'http://a'\nevents = ['audit']", "events is for the format syslog"),
+            ("url = 'tcp://a'\nformat = 'syslog'\nevents = []", "lists some of"),
+            ("url = 'http://a'\nformat = 'syslog'", "takes a url such as"),
+            ("url = 'tcp://2001:db8::1'\nformat = 'syslog'", "takes a url such as"),
             ("url_file = '../a'", "with no path"),
             ("url = 'http://a'\ntimeout_s = 0", "timeout_s is from 1"),
         ] {

@@ -51,7 +51,7 @@ pub use download::{keeps_changes, split_download};
 pub use error::Error;
 pub use file::File;
 pub use floodwall_model::rate;
-pub use hook::{Hook, HookFormat, HookKind, HookUrl, Script, Webhook};
+pub use hook::{Hook, HookEvent, HookFormat, HookKind, HookUrl, Script, Syslog, Transport, Webhook};
 pub use inventory::{Layout, Machine, Placement, Sizes, place};
 pub use limits::{LimitTable, built_in_limits, named_limits};
 pub use network::parse_network;

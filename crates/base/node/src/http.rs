@@ -12,7 +12,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::serve::Listener;
-use axum::{BoxError, Extension, Json, Router};
+use axum::{BoxError, Json, Router};
 use floodwall_model::Privilege;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -35,7 +35,7 @@ const MAX_CONNECTIONS: usize = 2048;
 const BUFFER_BYTES: usize = 32 << 10;
 /// A client that takes nothing of its answer for this long is dropped, which frees the answer.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServeError {
@@ -138,21 +138,25 @@ fn is_proxied(request: &Parts) -> bool {
             .any(|name| name.starts_with("x-forwarded-") || ["forwarded", "via", "x-real-ip"].contains(&name))
 }
 
-/// They show the carrier's routers and traffic, so only a program on this machine needs no token.
-async fn metrics<S: Scrapers>(
-    State((monitor, scrapers)): State<(Monitor, S)>,
-    Extension(IsLocal(is_local)): Extension<IsLocal>,
-    request: Parts,
-) -> Response {
-    let is_near = is_local && !is_proxied(&request);
-    let text = match scrapers.admit(&request.headers).await {
-        Err(refusal) if !is_near || refusal.status() == StatusCode::FORBIDDEN => return refusal,
-        Ok(Shown::Only(names)) if !is_near => {
+/// Metrics show the carrier's routers and traffic, so only a program on this machine needs no token.
+pub async fn admit_scraper(scrapers: &impl Scrapers, request: &Parts) -> Result<Shown, Response> {
+    let is_near = request.extensions.get().is_some_and(|IsLocal(it)| *it) && !is_proxied(request);
+    match scrapers.admit(&request.headers).await {
+        Err(refusal) if refusal.status() == StatusCode::FORBIDDEN => Err(refusal),
+        _ if is_near => Ok(Shown::All),
+        judged => judged,
+    }
+}
+
+async fn metrics<S: Scrapers>(State((monitor, scrapers)): State<(Monitor, S)>, request: Parts) -> Response {
+    let text = match admit_scraper(&scrapers, &request).await {
+        Err(refusal) => return refusal,
+        Ok(Shown::Only(names)) => {
             let is_shown =
                 |line: &&str| *line == "# EOF\n" || line.split(' ').take(3).any(|it| names.contains(&it));
             monitor.metrics().split_inclusive('\n').filter(is_shown).collect()
         }
-        _ => monitor.metrics(),
+        Ok(Shown::All) => monitor.metrics(),
     };
     ([(header::CONTENT_TYPE, OPEN_METRICS)], text).into_response()
 }

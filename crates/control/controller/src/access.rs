@@ -160,6 +160,11 @@ impl Access {
         self.log.clone().into_latest_first()
     }
 
+    /// The number of its latest entry, or zero.
+    pub fn last_entry(&self) -> u64 {
+        self.log.count()
+    }
+
     pub(crate) fn is_revoked(&self, digest: &str) -> bool {
         self.revoked.contains(digest)
     }

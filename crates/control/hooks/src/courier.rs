@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use floodwall_config::{Hook, HookFormat};
+use floodwall_config::{Hook, HookEvent, HookFormat};
 use floodwall_controller::Handle;
 use floodwall_model::Time;
 use floodwall_rules::{Command, HookNews, Ledger, Progress, Setbacks};
@@ -16,7 +16,8 @@ use tokio::time::{Instant, sleep};
 use crate::metrics::Metrics;
 use crate::pace::{LONGEST_DEFERRAL, Pace};
 use crate::reconciler::{Call, Reconciler, Switch};
-use crate::{Failure, Receiver, Sender};
+use crate::syslog::Syslog;
+use crate::{Failure, Receiver, Sender, audit};
 
 pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(50);
 const READ_EDGES_EVERY: Duration = Duration::from_secs(1);
@@ -53,10 +54,12 @@ struct Trouble {
 pub(crate) async fn run(controller: Handle, couriers: Vec<Arc<Courier>>) {
     for courier in &couriers {
         tokio::spawn(courier.clone().run(controller.clone()));
+        tokio::spawn(courier.clone().run_audit(controller.clone()));
     }
     loop {
         sleep(COMMIT_EVERY).await;
-        for news in controller.peek(|ledger| news(ledger, &controller, &couriers)) {
+        let last_entry = controller.access(|it| it.last_entry());
+        for news in controller.peek(|ledger| news(ledger, last_entry, &controller, &couriers)) {
             if let Err(error) = controller.command(news).await {
                 tracing::debug!(%error, "the hooks' progress is not committed yet");
             }
@@ -65,13 +68,15 @@ pub(crate) async fn run(controller: Handle, couriers: Vec<Arc<Courier>>) {
 }
 
 /// What the ledger lacks of this controller's hooks, and if it leads, of their positions and their trouble.
-fn news(ledger: &Ledger, controller: &Handle, couriers: &[Arc<Courier>]) -> Vec<Command> {
+fn news(ledger: &Ledger, last_entry: u64, controller: &Handle, couriers: &[Arc<Courier>]) -> Vec<Command> {
     let (mut hooks, mut trouble) = (BTreeMap::new(), BTreeMap::new());
     for courier in couriers {
         let position = courier.position(ledger);
         // A page or a ban that waits or fails stands for events that the hook's place has passed.
         let owed = usize::from(courier.failing(ledger).is_some()).max(courier.lock().waiting);
-        courier.metrics.backlog.set(ledger.count_events_after(position).max(owed) as i64);
+        let unaudited = ledger.hooks().audited.get(&courier.name).filter(|_| courier.audited().is_some());
+        let unaudited = unaudited.map_or(0, |place| last_entry.saturating_sub(*place) as usize);
+        courier.metrics.backlog.set((ledger.count_events_after(position) + unaudited).max(owed) as i64);
         hooks.insert(courier.name.clone(), position);
         trouble.extend(courier.trouble(ledger).map(|why| (courier.name.clone(), why)));
     }
@@ -248,6 +253,20 @@ impl Courier {
                     });
                 }
             }
+        }
+    }
+
+    /// Its receiver, if that takes the audit log.
+    fn audited(&self) -> Option<&Syslog> {
+        let Receiver::Syslog(syslog) = &self.receiver else { return None };
+        syslog.takes(HookEvent::Audit).then_some(syslog)
+    }
+
+    async fn run_audit(self: Arc<Self>, controller: Handle) {
+        let mut pace = Pace::of(self.receiver.format(), Instant::now());
+        let settle = |outcome| (!self.handle_outcome(outcome, &mut pace)).then(|| pace.wait(Instant::now()));
+        if let Some(syslog) = self.audited() {
+            audit::deliver(&self.name, syslog, &controller, settle).await;
         }
     }
 

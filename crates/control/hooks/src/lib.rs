@@ -9,6 +9,7 @@
 //! Hooks come from the controller's own files and never from a plan, so that the API's token cannot make a
 //! controller run a program.
 
+mod audit;
 mod bans;
 mod connection;
 mod courier;
@@ -20,6 +21,7 @@ mod pace;
 mod queue;
 mod reconciler;
 mod script;
+mod syslog;
 mod warning;
 mod webhook;
 
@@ -40,6 +42,7 @@ use crate::message::{News, Reach};
 pub use crate::notice::Describe;
 use crate::reconciler::{Call, Style};
 use crate::script::Script;
+use crate::syslog::Syslog;
 use crate::webhook::Webhook;
 
 /// A message for people waits this long for the edges to confirm its rule, and for its flood to be described.
@@ -73,7 +76,12 @@ pub fn start(
         followed_at: Instant::now().into(),
     });
     let courier = |hook: &Hook| {
-        courier::Courier::new(hook, Receiver::new(hook, config), sender.clone(), families.of(&hook.name))
+        courier::Courier::new(
+            hook,
+            Receiver::new(hook, config, controller.name()),
+            sender.clone(),
+            families.of(&hook.name),
+        )
     };
     let couriers = config.file.hooks.iter().map(courier).collect();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -84,7 +92,10 @@ pub fn start(
 /// What would keep each hook from working, as far as can be seen without calling it.
 pub fn problems(config: &Config) -> Vec<String> {
     let problem = |hook: &Hook| {
-        Receiver::new(hook, config).check().err().map(|failure| format!("hook {:?}: {failure}", hook.name))
+        Receiver::new(hook, config, "-")
+            .check()
+            .err()
+            .map(|failure| format!("hook {:?}: {failure}", hook.name))
     };
     config.file.hooks.iter().filter_map(problem).collect()
 }
@@ -225,11 +236,13 @@ impl Sender {
 enum Receiver {
     Webhook(Webhook),
     Script(Script),
+    Syslog(Syslog),
 }
 
 impl Receiver {
-    fn new(hook: &Hook, config: &Config) -> Self {
+    fn new(hook: &Hook, config: &Config, controller: &str) -> Self {
         match &hook.kind {
+            HookKind::Syslog(settings) => Self::Syslog(Syslog::new(settings.clone(), controller)),
             HookKind::Webhook(settings) => Self::Webhook(Webhook::new(settings.clone(), config.secrets())),
             HookKind::Script(settings) => Self::Script(Script::new(settings.clone(), config.dir())),
         }
@@ -239,12 +252,14 @@ impl Receiver {
         match self {
             Self::Webhook(webhook) => webhook.settings.format,
             Self::Script(script) => script.settings.format,
+            Self::Syslog(_) => HookFormat::Syslog,
         }
     }
 
     fn style(&self) -> Style {
         match self.format() {
             HookFormat::Json => Style::Events(1),
+            HookFormat::Syslog => Style::Events(syslog::BATCH),
             HookFormat::Slack => Style::Chat(SLACK_EVENTS),
             HookFormat::Pagerduty => Style::Incidents,
             HookFormat::Fastnetmon => Style::Bans(Bans::new(false)),
@@ -256,6 +271,7 @@ impl Receiver {
         match self {
             Self::Webhook(webhook) => webhook.request().map(drop),
             Self::Script(script) => script.check(),
+            Self::Syslog(_) => Ok(()),
         }
     }
 
@@ -264,6 +280,7 @@ impl Receiver {
         match self {
             Self::Webhook(webhook) => webhook.deliver(calls, sender).await,
             Self::Script(script) => script.deliver(&calls[0], sender).await,
+            Self::Syslog(syslog) => syslog.deliver(&calls[0]).await,
         }
     }
 }

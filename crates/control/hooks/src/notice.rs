@@ -21,7 +21,7 @@ pub(crate) struct Notice {
     sequence: u64,
     /// `rule` or `alert`, a dot, and `start`, `change` or `end`. Or else `sync`.
     pub(crate) event: String,
-    at: Time,
+    pub(crate) at: Time,
     /// One line for people. Chat services show a field of this name, and read markup in it, so it holds
     /// nothing that a user wrote.
     pub(crate) text: String,

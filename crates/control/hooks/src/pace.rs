@@ -35,6 +35,11 @@ impl Pace {
         now >= self.next_at && now + self.burst >= self.level_at
     }
 
+    /// What is left of the wait after a failure.
+    pub(crate) fn wait(&self, now: Instant) -> Duration {
+        self.next_at - now
+    }
+
     /// A call counts from its end, since it may have waited for the edges before it was sent.
     pub(crate) fn handle_answer(&mut self, now: Instant) {
         (self.level_at, self.failures) = (self.level_at.max(now) + self.gap, 0);

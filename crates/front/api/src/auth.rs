@@ -154,7 +154,7 @@ impl Gate {
     }
 }
 
-fn unsure() -> Error {
+pub(crate) fn unsure() -> Error {
     Error::Unavailable(
         "this controller cannot reach a leader, and so cannot tell whether this token is valid".into(),
     )

@@ -7,6 +7,7 @@ pub mod advice;
 mod auth;
 mod cache;
 mod confine;
+mod customer_metrics;
 mod document;
 mod error;
 mod memory;
@@ -77,7 +78,7 @@ impl Api {
         self.gate.clone()
     }
 
-    /// Everything under `/api/v1`. Only the OpenAPI document needs no token.
+    /// Everything under `/api/v1`, and the customers' metrics. Only the OpenAPI document needs no token.
     pub fn router(self, monitor: &Monitor) -> Router {
         let (routes, document) = OpenApiRouter::with_openapi(document::Head::openapi())
             .nest("/api/v1", routes::all())
@@ -91,6 +92,7 @@ impl Api {
             .route_layer(middleware::from_fn_with_state(self.clone(), confine::confine))
             .route_layer(middleware::from_fn_with_state(self.gate.clone(), auth::authorize))
             .route_layer(middleware::from_fn_with_state(metrics::Metrics::register(monitor), metrics::record))
+            .route("/metrics/customers", customer_metrics::route())
             .route("/api/v1/openapi.json", get(Json(document)))
             .route("/api/{*unknown}", any(|| async { Error::NotFound("the API has no such path".into()) }))
             .layer(DefaultBodyLimit::disable())

@@ -75,8 +75,10 @@ fn every_metric_in_the_alerts_and_the_dashboard_is_served() {
     assert!(unseen.len() > 30);
     eventually("every metric", || {
         let before = unseen.len();
-        for node in ["collector-0", "aggregator-0-0", "controller-0", "enforcer-0"] {
-            let text = cluster.get(node, "/metrics").1;
+        let pages =
+            ["collector-0", "aggregator-0-0", "controller-0", "enforcer-0"].map(|node| (node, "/metrics"));
+        for (node, page) in pages.into_iter().chain([("controller-0", "/metrics/customers")]) {
+            let text = cluster.get(node, page).1;
             let samples: Vec<_> = text.as_str()?.lines().filter(|line| !line.starts_with('#')).collect();
             unseen = &unseen - &metric_names(&samples.join("\n"));
         }
@@ -97,7 +99,14 @@ fn prometheus_scrapes_every_node_fills_every_panel_and_notices_a_dead_shard() {
     let config = json!({
         "global": {"scrape_interval": "2s", "evaluation_interval": "1s"},
         "rule_files": ["alerts.yml"],
-        "scrape_configs": [{"job_name": "floodwall", "file_sd_configs": [{"files": ["targets.json"]}]}],
+        "scrape_configs": [
+            {"job_name": "floodwall", "file_sd_configs": [{"files": ["targets.json"]}]},
+            {
+                "job_name": "floodwall-customers", "metrics_path": "/metrics/customers",
+                "file_sd_configs": [{"files": ["targets.json"]}],
+                "relabel_configs": [{"source_labels": ["role"], "regex": "controller", "action": "keep"}],
+            },
+        ],
     });
     fs::write(dir.join("prometheus.yml"), config.to_string()).unwrap();
     let address = format!("127.0.0.1:{}", ports.base);

@@ -20,6 +20,9 @@ pub struct Hooks {
     pub doubts: u64,
     #[serde(default)]
     pub setbacks: BTreeMap<String, Setbacks>,
+    /// The last entry of the audit log that each hook which takes those has had.
+    #[serde(default)]
+    pub audited: BTreeMap<String, u64>,
 }
 
 /// What a hook's failed calls mean for later. Each has the time until which it counts, and its cause.
@@ -103,6 +106,7 @@ pub enum HookNews {
     /// They have ended, perhaps on a controller that no longer leads.
     Ends(String, Vec<(Subject, Told)>),
     Setbacks(String, Setbacks),
+    Audited(String, u64),
 }
 
 impl Ledger {
@@ -166,6 +170,11 @@ impl Ledger {
                     |hook: &String| each().any(|names| names.is_none_or(|names| names.contains(hook)));
                 self.journal.progress.hooks.retain(|hook, _| may_be_configured(hook));
                 hooks.setbacks.retain(|hook, _| may_be_configured(hook));
+                hooks.audited.retain(|hook, _| may_be_configured(hook));
+            }
+            HookNews::Audited(hook, number) => {
+                let known = hooks.audited.entry(hook.clone()).or_default();
+                *known = (*known).max(*number);
             }
             HookNews::Setbacks(hook, new) => {
                 let known = hooks.setbacks.remove(hook).unwrap_or_default();
