@@ -99,6 +99,8 @@ struct Recent {
     /// Each one's hash less its number, that number, and whether the hash has come again.
     hashes: VecDeque<(u64, u32, bool)>,
     last_number: u32,
+    /// The most by which the last datagram can have moved the number on.
+    last_turn: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -132,14 +134,16 @@ impl Generation {
         let recent = self.recent.entry(socket).or_default();
         if let Some((_, own, has_repeated)) = recent.hashes.iter_mut().find(|(hash, ..)| *hash == rest) {
             let is_far = |other: u32| number.wrapping_sub(other).cast_signed().unsigned_abs() > turn;
-            if !std::mem::replace(has_repeated, true) && is_far(recent.last_number) && is_far(*own) {
+            let is_next = number.wrapping_sub(recent.last_number) <= recent.last_turn;
+            let is_out_of_turn = is_far(recent.last_number) && !is_next;
+            if !std::mem::replace(has_repeated, true) && is_out_of_turn && is_far(*own) {
                 return true;
             }
         } else {
             recent.hashes.truncate(RECENT - 1);
             recent.hashes.push_front((rest, number, false));
         }
-        recent.last_number = number;
+        (recent.last_number, recent.last_turn) = (number, turn);
         false
     }
 
@@ -201,6 +205,15 @@ mod tests {
             let payload = ipfix(0, sequence, body);
             let seen = duplicates.check(&Header::read(port(1), &payload).unwrap(), &payload, 0);
             assert_eq!(seen != Seen::Never, is_copy, "{sequence}");
+        }
+    }
+
+    #[test]
+    fn a_short_datagram_that_comes_again_in_its_turn_after_a_long_one_is_no_copy() {
+        let mut duplicates = Duplicates::new();
+        let long = [ipfix(0, 102, 2), vec![0; 1360]].concat();
+        for payload in [ipfix(0, 100, 1), long, ipfix(0, 142, 1)] {
+            assert_eq!(duplicates.check(&Header::read(port(1), &payload).unwrap(), &payload, 0), Seen::Never);
         }
     }
 
