@@ -1,15 +1,18 @@
 //! Putting another program in this process's place, with its sockets.
 //!
 //! Every later release must take what this one hands over, so fields may be added and none may change. The new program gets the same
-//! arguments, and finds its own process id in [`VARIABLE`]. Its standard input is then a Unix socket with one datagram: [`Letter`]
-//! as JSON, and the listening sockets as rights. So no descriptor is open in any other program that either of them starts.
+//! arguments, and finds its own process id in [`VARIABLE`]. Its standard input is then a Unix socket with one datagram, whose
+//! rights are a file with [`Letter`] as JSON and then the listening sockets. So no descriptor is open in any other program that
+//! either of them starts.
 
 use std::ffi::OsStr;
-use std::io::{self, IoSlice, IoSliceMut};
+use std::fs::File;
+use std::io::{self, BufReader, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixDatagram;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -17,6 +20,7 @@ use std::process::Command;
 use std::sync::Mutex;
 
 use floodwall_node::Notes;
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
     SendFlags, recvmsg, sendmsg,
@@ -27,8 +31,7 @@ use socket2::{Domain, Socket, Type};
 use crate::oscillator;
 
 const VARIABLE: &str = "FLOODWALL_HANDOVER";
-const MOST_SOCKETS: usize = 16;
-const LONGEST_LETTER: usize = 64 << 10;
+const MOST_RIGHTS: usize = 16;
 const BACKLOG: i32 = 4096;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -68,18 +71,17 @@ impl Handover {
     }
 
     fn read(from: impl AsFd, addresses: &[SocketAddr]) -> io::Result<Self> {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_SOCKETS))];
-        let (mut rights, mut json) = (RecvAncillaryBuffer::new(&mut space), vec![0; LONGEST_LETTER]);
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_RIGHTS))];
+        let mut rights = RecvAncillaryBuffer::new(&mut space);
         let flags = RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT;
-        let length = recvmsg(from, &mut [IoSliceMut::new(&mut json)], &mut rights, flags)?.bytes;
-        let mut sockets = Vec::new();
-        for message in rights.drain() {
-            if let RecvAncillaryMessage::ScmRights(all) = message {
-                sockets.extend(all.map(Socket::from));
-            }
-        }
+        recvmsg(from, &mut [IoSliceMut::new(&mut [0])], &mut rights, flags)?;
+        let Some(RecvAncillaryMessage::ScmRights(mut all)) = rights.drain().next() else {
+            return Err(io::ErrorKind::InvalidData.into());
+        };
+        let letter = File::from(all.next().ok_or(io::ErrorKind::InvalidData)?);
+        let mut sockets = Vec::from_iter(all.map(Socket::from));
         sockets.retain(|socket| address_of(socket).is_some_and(|it| addresses.contains(&it)));
-        Ok(Self { letter: serde_json::from_slice(&json[..length])?, sockets: sockets.into() })
+        Ok(Self { letter: serde_json::from_reader(BufReader::new(letter))?, sockets: sockets.into() })
     }
 
     /// Where new programs are installed.
@@ -137,13 +139,15 @@ impl Handover {
     /// Returns the socket from which to read it.
     fn write(&self, notes: Notes) -> io::Result<UnixDatagram> {
         let json = serde_json::to_vec(&Letter { notes, path: self.letter.path.clone(), ..self.letter })?;
+        let letter = File::from(memfd_create("letter", MemfdFlags::CLOEXEC)?);
+        letter.write_all_at(&json, 0)?;
         let sockets = self.sockets.lock().unwrap();
-        let all = Vec::from_iter(sockets.iter().map(AsFd::as_fd));
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_SOCKETS))];
+        let all = Vec::from_iter([letter.as_fd()].into_iter().chain(sockets.iter().map(AsFd::as_fd)));
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_RIGHTS))];
         let mut rights = SendAncillaryBuffer::new(&mut space);
         rights.push(SendAncillaryMessage::ScmRights(&all));
         let (near, far) = UnixDatagram::pair()?;
-        sendmsg(near, &[IoSlice::new(&json)], &mut rights, SendFlags::empty())?;
+        sendmsg(near, &[IoSlice::new(&[0])], &mut rights, SendFlags::empty())?;
         Ok(far)
     }
 }
@@ -162,7 +166,7 @@ mod tests {
         let [kept, moved] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
         let [address, former] = [&kept, &moved].map(|it| it.local_addr().unwrap());
         [kept, moved].into_iter().for_each(|it| old.keep(it).unwrap());
-        let notes = Notes::from([("read".into(), 7.into())]);
+        let notes = Notes::from([("read".into(), 7.into()), ("long".into(), "x".repeat(1 << 20).into())]);
         let (letter, origin_us) = (old.write(notes.clone()).unwrap(), old.origin_us());
         drop(old);
         UdpSocket::bind("127.0.0.1:0").unwrap().send_to(b"flow", address).unwrap();

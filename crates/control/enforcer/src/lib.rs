@@ -3,6 +3,7 @@
 //! `wanted` works out what the edge should hold and `installed` records what it does hold; neither does I/O.
 //! `driver` joins them to the node and to the back end in `edge`.
 
+mod bequest;
 mod binding;
 mod census;
 mod counters;

@@ -41,8 +41,8 @@ impl Listed {
         Self { disk, seed: lineage.0 ^ u64::from(FORMAT), last: Arc::default() }
     }
 
-    /// The saved set, with the filters of the last listing unless that is older.
-    pub(crate) async fn recall(&self, saved: Option<Saved>) -> Option<Saved> {
+    /// The saved set, with the filters of the last listing unless that is older, or the last program stopped in good order.
+    pub(crate) async fn recall(&self, saved: Option<Saved>, is_upgrade: bool) -> Option<Saved> {
         let (mut last, seed) = (self.last.lock().await, self.seed);
         for serial in [0, 1] {
             let found = self.disk.with_unsynced(name(serial), move |file| read(&*file, seed)).await;
@@ -50,7 +50,7 @@ impl Listed {
                 *last = found;
             }
         }
-        if last.serial == 0 || saved.as_ref().is_some_and(|it| it.version > last.version) {
+        if is_upgrade || last.serial == 0 || saved.as_ref().is_some_and(|it| it.version > last.version) {
             return saved;
         }
         let filters = last.filters.iter().map(|(filter, at)| (Filter::clone(filter), Some(*at))).collect();

@@ -16,6 +16,7 @@ use floodwall_wire::rules::ProvisionalFilter;
 use floodwall_wire::veto::Veto;
 use foldhash::fast::FixedState;
 use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
 
 /// A filter that has waited this long asks the leader to settle it.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
@@ -25,18 +26,20 @@ const ORPHANS_AT_ONCE: usize = 4096;
 /// In a storm an enforcer runs with a cold cache, where a tree costs a miss at each level.
 pub(crate) type ByTarget<T> = HashMap<IpNet, T, FixedState>;
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Awaiting {
     pub(crate) filter: Filter,
     /// The version of the rule set against which it was judged.
     pub(crate) judged: u64,
     /// When it came, or last grew.
+    #[serde(skip)]
     pub(crate) since: Instant,
     pub(crate) is_large: bool,
     /// Each with what it is the proof for.
     warrants: Vec<(Matching, Bytes)>,
     /// When its newest proof arrived.
     arrived_at: Time,
+    #[serde(skip)]
     is_orphan: bool,
 }
 

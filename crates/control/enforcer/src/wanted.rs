@@ -186,6 +186,22 @@ impl Wanted {
         filters.into_iter().for_each(|filter| self.offer(Awaiting::new(filter, judged, instant)));
     }
 
+    /// For an enforcer that stops.
+    pub(crate) fn take_provisional(&mut self) -> Vec<Awaiting> {
+        std::mem::take(&mut self.provisional.by_target).into_values().collect()
+    }
+
+    /// Goes on with the provisional filters of the program before this one.
+    pub(crate) fn inherit(&mut self, awaiting: Vec<Awaiting>, instant: Instant) {
+        for mut awaiting in awaiting {
+            let target = awaiting.filter.target;
+            awaiting.since = instant;
+            self.large.extend(awaiting.is_large.then_some(target));
+            self.provisional.by_target.insert(target, awaiting);
+            self.refresh(target);
+        }
+    }
+
     /// Whether this node knows of something against a filter that its controller, with these versions of the rule set
     /// and the plan, could not know.
     fn forbids(&self, new: &ProvisionalFilter, judged: u64, plan: u64) -> bool {

@@ -67,6 +67,35 @@ async fn an_edge_keeps_the_first_fingerprint_of_a_generation_and_takes_a_later_o
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn filters_that_are_committed_nowhere_outlast_an_upgrade_with_their_warrants() {
+    let mut rig = Rig::start("kind = 'simulated'").await;
+    let own = ordered(filter(HOST, &[]), &[("tcp flags rst", Action::Drop)]);
+    let committed = [Filter { classes: ClassSet::NONE, ..own }];
+    rig.install(1, &committed).await;
+    for (target, text) in [(HOST, "udp length 90"), ("2001:db8::7/128", "udp length 91")] {
+        let mut message = provisional(&rig.plan, 1, rig.world.now(), fine(target, 1, &[text]), false);
+        let floodwall_wire::Message::Provisional(sent) = &mut message else { unreachable!() };
+        sent.filters[0].warrant = Some("proof".into());
+        rig.tell(message);
+    }
+    wait_ms(100).await;
+    assert_eq!(listed(&rig), ["tcp flags rst; udp length 90", "udp length 91"]);
+    let before = rig.handle.filters();
+    rig.upgrade().await;
+    for _ in 0..300 {
+        assert_eq!(rig.handle.filters(), before);
+        wait_ms(10).await;
+    }
+    rig.change(1..2, &[], &[], rig.world.now());
+    wait_ms(1500).await;
+    assert_eq!(rig.handle.filters(), before);
+    let orphans = rig.orphans();
+    assert!(orphans.len() == 2 && orphans.iter().all(|it| it.warrants == ["proof"]));
+    rig.dismiss(3, &orphans);
+    until(vec!["tcp flags rst".to_owned()], || listed(&rig)).await;
+}
+
 #[tokio::test]
 #[ignore = "needs root and nftables"]
 async fn nftables_follows_a_fingerprint_beside_an_operators_matches_and_spares_the_rest() {

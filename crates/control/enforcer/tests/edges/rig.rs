@@ -7,11 +7,12 @@ use floodwall_config::edge::Settings;
 use floodwall_enforcer::Handle;
 use floodwall_fakes::{World, member};
 use floodwall_model::*;
-use floodwall_node::{Downlink, Event, RuleSet};
+use floodwall_node::{Downlink, Event, RuleSet, Upgrades};
 use floodwall_policy::seniority;
 use floodwall_wire::Message;
 use floodwall_wire::edge::{EdgeReport, Lacks, Orphan};
 use floodwall_wire::rules::{Advice, Provisional, ProvisionalFilter, Removal, RuleUpdate};
+use floodwall_wire::upgrade::Release;
 use floodwall_wire::veto::{Cutoff, Veto, Vetoes};
 use ipnet::IpNet;
 use tokio::sync::mpsc;
@@ -65,6 +66,7 @@ pub(crate) struct Rig {
     pub(crate) plan: Plan,
     controllers: Vec<mpsc::UnboundedSender<Script>>,
     enforcer: JoinHandle<std::convert::Infallible>,
+    upgrades: Upgrades,
 }
 
 impl Rig {
@@ -101,7 +103,9 @@ impl Rig {
             spawn_controller(Downlink::new(world.env(name)), heard)
         });
         let settings: Settings = toml::from_str(settings).unwrap();
-        let (handle, run) = floodwall_enforcer::start(world.env(ENFORCER), settings.clone()).await.unwrap();
+        let env = world.env(ENFORCER);
+        let upgrades = env.net.upgrades().clone();
+        let (handle, run) = floodwall_enforcer::start(env, settings.clone()).await.unwrap();
         let (controllers, enforcer) = (controllers.into(), tokio::spawn(run));
         let mut rig = Self {
             world,
@@ -112,6 +116,7 @@ impl Rig {
             plan,
             controllers,
             enforcer,
+            upgrades,
         };
         rig.replan(|_| {});
         rig
@@ -134,6 +139,14 @@ impl Rig {
         while !self.enforcer.is_finished() {
             wait_ms(1).await;
         }
+    }
+
+    /// Has the next program take the place of the enforcer that started first.
+    pub(crate) async fn upgrade(&mut self) {
+        self.stop().await;
+        let env = self.world.env_with(ENFORCER, Upgrades::new(Release::own(), None, self.upgrades.left()));
+        let (handle, run) = floodwall_enforcer::start(env, self.settings.clone()).await.unwrap();
+        (self.handle, self.enforcer) = (handle, tokio::spawn(run));
     }
 
     /// Restarts the enforcer with another edge, once it has had time to save.
