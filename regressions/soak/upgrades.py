@@ -143,4 +143,5 @@ def play(fault: str) -> bool:
 
 
 edges_rig.own_network()
-sys.exit(0 if all([play(fault) for fault in sys.argv[3:] or FAULTS]) else 1)
+verdicts = [play(fault) for fault in sys.argv[3:] or FAULTS]
+sys.exit(0 if all(verdicts) else 1)
