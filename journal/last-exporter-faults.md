@@ -31,7 +31,7 @@ The miss behind a starved IPFIX router (seed 90010860) was the test's. The route
 
 One staged stall beside one queue blocks nobody up to 2.4 s. Caution cannot pass 1.8 s, or it would miss twice a limit for two seconds.
 
-`:frozen` now makes the uptime stand still in every stall of the random mixes. A silence used to be forgotten after 1.5 s if no backlog showed, but other traffic can hide a slow drain. It now stays as caution until the slowest drain is over, which took 21 false blocks in 2,000 to 12. In nine of those a delay that had been there from the start also ends, and in one the backlog leaves in bursts. That is above the 1 in 1,000 of independent faults, so the manual gives it a row of its own.
+`:frozen` now makes the uptime stand still in every stall of the random mixes. A silence used to be forgotten after 1.5 s if no backlog showed, but other traffic can hide a slow drain. It now stays as caution until the slowest drain is over, which took 21 false blocks in 2,000 to 12. In nine of those a delay that had been there from the start also ends, and in one the backlog leaves in bursts. [A later rule](frozen-uptime.md) ended most of those.
 
 ## The result
 

@@ -11,9 +11,9 @@ use crate::span::{LONG_AGO, Ms, SECOND, Span};
 /// Arrivals that gain this much on their stamps come from a queue. Jitter is less.
 pub(crate) const DRAINED: Ms = 30;
 /// Samples that come no more than this much faster than usual hold no backlog.
-const USUAL: f32 = 1.15;
+pub(super) const USUAL: f32 = 1.15;
 /// A span of a second or a little more must not hold both a backlog and samples that are believed again.
-const SHORTEST: Ms = 1_500;
+pub(super) const SHORTEST: Ms = 1_500;
 
 pub(super) struct Unseen {
     pub(super) length: Ms,

@@ -6,7 +6,7 @@ use floodwall_flow::Format;
 
 use crate::detector::{blocked_at, evidence};
 use crate::mix::Dice;
-use crate::mixes::{check_three_quarters, play_all};
+use crate::mixes::{check_three_quarters, check_two_seconds, play_all};
 use crate::rig::{Rig, Router};
 use crate::wire::{Head, Item, encode};
 
@@ -81,22 +81,46 @@ fn an_uptime_that_stands_still_as_a_path_drains_blocks_nobody() {
     assert!(blocked.is_empty(), "{} were blocked: {blocked:?}", blocked.len());
 }
 
-/// Caution that spared these would also miss twice a limit for two seconds, which has a third more samples in twice the time.
+/// No block is owed to a burst in a delay. A flood of two seconds goes on after its first samples, and is owed one.
 #[test]
-fn a_stall_of_three_seconds_whose_uptime_stands_still_equals_a_delayed_burst_which_is_blocked() {
+fn a_stall_of_three_seconds_whose_uptime_stands_still_equals_a_delayed_burst_which_is_spared() {
     let burst = flooded(4, 1_000, 3_000);
     assert!(stalled(3_000, 4) == burst);
-    assert!(block_of(burst).is_some());
+    assert_eq!(block_of(burst), None);
+    for (times, delay) in
+        [3, 4, 40].into_iter().flat_map(|times| [0, 300, 3_000, 8_000].map(|ms| (times, ms)))
+    {
+        let due = queued(STALL + 2_000, STALL) + delay + 3_000;
+        assert!(block_of(flooded(times, 2_000, delay)).is_some_and(|at| at <= due), "{times}, {delay}");
+    }
 }
 
-/// Each of these agents has one to four faults. No release may raise this rate, and `survey.rs` holds more seeds to it.
-#[test]
-fn an_uptime_that_stands_still_in_every_stall_blocks_in_at_most_one_mix_of_a_hundred() {
-    let blocks = play_all(&Vec::from_iter(0..400), |seed| {
+fn assert_spared(seeds: &[i64], only_stalls: bool) {
+    let blocks = play_all(seeds, |seed| {
         let dice = &mut Dice::new(seed);
-        (dice.format, dice.is_frozen) = (Some(Format::Sflow), true);
+        (dice.format, dice.is_frozen, dice.only_stalls) = (Some(Format::Sflow), true, only_stalls);
         check_three_quarters(dice).err()
     });
-    let blocks = Vec::from_iter(blocks.into_iter().flatten());
-    assert!(blocks.len() <= 4, "{blocks:?}");
+    assert_eq!(Vec::from_iter(blocks.into_iter().flatten()), [""; 0]);
+}
+
+/// In the rare ones, other traffic pauses while the backlog drains.
+#[test]
+fn an_uptime_that_stands_still_in_one_stall_blocks_nobody() {
+    let rare = [61, 288, 527, 1_573, 1_607, 1_676].map(|seed| 860_000_000 + seed);
+    assert_spared(&Vec::from_iter((0..100).chain(rare)), true);
+}
+
+/// Each of these agents has one to four faults. In the rare ones, a path drains during the stall or its backlog.
+#[test]
+fn an_uptime_that_stands_still_in_every_stall_of_a_mix_blocks_nobody() {
+    let rare = [102, 214, 345, 523, 912, 1_571, 1_775].map(|seed| 820_000_000 + seed);
+    assert_spared(&Vec::from_iter((0..400).chain(rare)), false);
+}
+
+#[test]
+fn a_flood_that_begins_just_before_a_silence_is_no_backlog() {
+    let dice = &mut Dice::new(820_000_288);
+    dice.format = Some(Format::Sflow);
+    assert_eq!(check_two_seconds(dice), Ok(()));
 }

@@ -32,13 +32,22 @@ pub(crate) struct Dice {
     pub(crate) is_close: bool,
     /// An sFlow agent's uptime stands still in each of its stalls.
     pub(crate) is_frozen: bool,
+    /// Every disturbed mix has one stall, and no other fault.
+    pub(crate) only_stalls: bool,
     /// Only the fault in this place is kept, and it is one in which nothing may ever be blocked falsely.
     pub(crate) single: Option<usize>,
 }
 
 impl Dice {
     pub(crate) fn new(seed: i64) -> Self {
-        Self { rolls: seed << 32, format: None, is_close: false, is_frozen: false, single: None }
+        Self {
+            rolls: seed << 32,
+            format: None,
+            is_close: false,
+            is_frozen: false,
+            only_stalls: false,
+            single: None,
+        }
     }
 
     /// See [`Self::single`].
@@ -147,6 +156,7 @@ impl Mix {
         let mut kinds: Vec<_> =
             (0..dice.roll(1..4) + i64::from(dice.is_close)).map(|_| dice.roll(0..4)).collect();
         kinds.extend((dice.roll(0..4) == 0).then_some(4));
+        kinds.extend(dice.only_stalls.then_some(3).filter(|stall| !kinds.contains(stall)));
         for kind in kinds {
             let speed = dice.pick(&[125, 200, 400, 100_000]);
             let length = dice.pick(&[150, 300, 1_000, 3_000]) * dice.roll(60..100) / 100;
@@ -161,6 +171,10 @@ impl Mix {
         }
         if dice.is_close {
             mix.bring_faults_together(dice);
+        }
+        if dice.only_stalls {
+            mix.faults.retain(|(_, fault)| matches!(fault, Fault::Stall { .. }));
+            mix.faults.truncate(1);
         }
         if dice.is_frozen && mix.format == Format::Sflow {
             let step = |&(at, fault): &(i64, Fault)| match fault {

@@ -1,0 +1,44 @@
+# An uptime that stands still in a stall
+
+## The problem
+
+An independent check left one stall in each sFlow mix, and froze the agent's uptime in it. Three quarters of a limit was blocked in 6 of 2,000 seeds, with stalls from 183 ms. With every stall of the full mixes frozen it was 9 of 2,000.
+
+## The cause
+
+The stamps lack the stall's time for good, but the doubt about that was tied to the silence. It ended too soon in three ways.
+
+- **It ended at once after four times the silence.** A span that held both the backlog and samples from after that moment was short by the whole stall. Other traffic that pauses makes the drain longer, and bunches the victim's samples by 300 ms. All six single stalls were of this kind.
+- **A path that drained took it back.** Such a path also shortens the silence, to a quarter at four times the speed.
+- **An agent that then sent in bursts used its caution up.** Its slack back to the stall's start counts towards the 1.8 s.
+
+## The rule
+
+A `Lapse` goes by the samples. Those that have come beyond the usual pace ever since the silence are spread at that pace, and the time that they fill is caution, whatever the path does. It is slack in the first 300 ms of a rush, and while the agent's own clock shows a stall too. After the slowest drain, 300 ms stay for as long as the lateness does.
+
+## What each part gave
+
+The tail of 300 ms by itself spared all six single stalls, and three of the nine mixes. The table has those 15 seeds, and 6 more that its first version still blocked.
+
+| version | still blocked |
+| --- | --- |
+| the tail, and the lateness as the least length, kept through a drain once a backlog has shown | 8 |
+| and up to four times that length, by the surplus | 4 |
+| and slack in a rush | 2 |
+| and slack in a stall that the clock shows | 0 |
+
+## What lost
+
+- **Caution of the whole silence after every delay** made 7 lasting floods in 2,000 late, and not 3. Counting any later surplus as backlog made it 9, so the count ends once the agent has kept its pace.
+- **Judging a rush by the usual pace alone** missed a flood that had begun 216 ms before a delay.
+- **Judging a second silence by the pace before the first** spared none of five seeds.
+
+## The result
+
+On new seeds from 870,000,000, `three_quarters:sflow:frozen:stall` blocks in 0 of 2,000, and `three_quarters:sflow:frozen` in 3 of 4,000. `two_seconds:sflow` misses 2 of 4,000 there, at a worth of 20, and missed both before.
+
+A stall of 3 s beside a queue is now spared, and with it the delayed burst of one second that sends the same bytes. No block is owed to that.
+
+## What remains
+
+Each of the three has a stall of over 2.5 s, and another stall besides. Seeds that were used while designing also left some long stalls beside a path that drains. Caution cannot pass 1.8 s, and more slack would cost a delayed flood of two seconds its block. None was shown to equal such a flood.
