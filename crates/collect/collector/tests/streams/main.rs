@@ -16,6 +16,7 @@ mod readings;
 mod reflectors;
 mod replays;
 mod restarts;
+mod retirements;
 mod returns;
 mod rig;
 mod samplers;

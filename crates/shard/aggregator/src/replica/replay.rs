@@ -7,12 +7,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use floodwall_model::{Epoch, NodeName};
+use floodwall_wire::query::Status;
 use rangemap::RangeSet;
 
 use super::Replica;
 use crate::streams::{CollectorId, Unclosed};
-use crate::window::Lack;
-use crate::windows::first_horizon;
+use crate::window::{Lack, Window};
+use crate::windows::{first_horizon, oldest_kept};
 use crate::{Now, minute_of};
 
 /// A running collector has reached a new replica by then.
@@ -38,6 +39,28 @@ impl Replica {
         let all = &self.collectors[&self.plans.at(now.time.epoch()).version];
         let silent = all.iter().filter(|id| self.streams.is_silent(**id, now.instant));
         silent.map(|id| self.streams.name(*id).clone()).collect()
+    }
+
+    /// Whether a second's minute has yet to be saved, and still can be.
+    pub(crate) fn may_save(&self, epoch: Epoch, now: Now) -> bool {
+        epoch >= oldest_kept(now) && !self.saved.contains(&epoch)
+    }
+
+    /// The settled windows that no replay could bring back, because a retired collector has fed them. Each has its version.
+    pub(crate) fn unrepeatable_windows(&self, now: Now) -> impl Iterator<Item = (Epoch, u64)> {
+        let staying = &self.collectors[&self.plans.newest().version];
+        let is_wanted = move |(epoch, window): &(&Epoch, &Window)| {
+            let is_settled = window.is_agreed() || window.status == Status::Partial && !window.is_pending();
+            is_settled
+                && self.may_save(**epoch, now)
+                && self.collectors[&self.plans.at(**epoch).version]
+                    .iter()
+                    .filter(|id| !staying.contains(id))
+                    .any(|id| window.contributions.keys().any(|(fed_by, _)| fed_by == id))
+        };
+        let has_retired = self.collectors.values().any(|earlier| earlier != staying);
+        let windows = self.windows.ledgers.iter().take_while(move |_| has_retired);
+        windows.filter(is_wanted).map(|(epoch, window)| (*epoch, window.version))
     }
 
     /// The recent minutes that need no deltas: they are saved, or this shard never had them.
