@@ -263,6 +263,9 @@ impl Driver {
         drop(plans);
         let installations = self.decide(|decider, context| {
             decider.handle_tick(context);
+            if self.followed.is_some() && self.caught_up {
+                decider.handle_other_leader(context);
+            }
             let stalled = decider.stalled_edges(context.now);
             let undrained = stalled.filter(|edge| drains.until(edge, context.now).is_none());
             self.metrics.stalled_edges.set(undrained.count() as i64);

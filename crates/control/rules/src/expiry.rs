@@ -40,9 +40,22 @@ pub(crate) struct Respite {
     polled_at: Option<Instant>,
     /// Only a notice that is still lacking puts it off, so orders end however slow the commits are.
     until: Option<Instant>,
+    /// The version of the rule set in which it last found that the leader owed a notice or an end.
+    owed_in: Option<u64>,
 }
 
 impl Respite {
+    /// Keeps step with another controller that leads, so that taking over from it is no outage unless it had fallen behind.
+    fn follow(&mut self, owes_notice: bool, context: Context<'_>) {
+        let Context { ledger, now, instant, .. } = context;
+        let owed_in = (owes_notice || ledger.is_expiry_due(now)).then(|| ledger.version());
+        if std::mem::replace(&mut self.owed_in, owed_in).is_none_or(|before| Some(before) != owed_in) {
+            self.poll(owes_notice, context);
+        } else if self.polled_at.is_none_or(|at| instant - at > OUTAGE) {
+            self.until = None;
+        }
+    }
+
     /// The milliseconds that are left of it, at a moment at which commands can be proposed.
     fn poll(&mut self, owes_notice: bool, context: Context<'_>) -> i64 {
         let Context { ledger, now, instant, .. } = context;
@@ -63,6 +76,11 @@ fn may_be_blocked(target: IpNet, Context { ledger, plan, now, .. }: Context<'_>)
 }
 
 impl Decider {
+    /// For each tick in which another controller is heard to lead.
+    pub fn handle_other_leader(&mut self, context: Context<'_>) {
+        self.respite.follow(self.notices(context).is_some(), context);
+    }
+
     pub(crate) fn expiries(&mut self, context: Context<'_>) -> impl Iterator<Item = Command> {
         let notices = self.notices(context);
         let respite_ms = self.respite.poll(notices.is_some(), context);

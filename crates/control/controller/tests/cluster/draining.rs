@@ -2,6 +2,8 @@ use std::time::Duration;
 
 use floodwall_controller::{Actor, Deed, Drain, Route};
 use floodwall_fakes::Conditions;
+use floodwall_model::Class;
+use floodwall_rules::{Block, Command};
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, EDGE, host};
@@ -36,6 +38,36 @@ async fn floods_are_blocked_while_a_drained_leader_hands_over_even_if_its_heir_d
         cluster.start(heir).await;
         sleep(Duration::from_secs(15)).await;
         assert_ne!(cluster.roles()[0], drained);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn orders_end_on_time_across_a_handover() {
+    for drained_after_ms in (6_000..7_000).step_by(110) {
+        let cluster = Cluster::running(1).await;
+        let delay = Duration::from_millis(20);
+        cluster.world.set_conditions(Conditions { delay, ..Conditions::default() });
+        let [drained, _, third] = cluster.roles();
+        let leader = &cluster.controllers[drained];
+        for last in 0..16 {
+            let block = Block::new(host(last), Class::Udp.into(), None, "operator");
+            leader.command(Command::Block(Block { lasts_seconds: Some(10), ..block })).await.unwrap();
+            sleep(Duration::from_millis(250)).await;
+        }
+        sleep(Duration::from_millis(drained_after_ms - 3_000)).await;
+        let (nodes, until) = ([drained.into()].into(), cluster.world.now().plus_ms(3_600_000));
+        let drain =
+            Drain { target: drained.into(), nodes, until, by: "operator".into(), comment: String::new() };
+        leader.begin_drain(crate::plans::deed("drain"), drain, &leader.drains()).await.unwrap();
+        for _ in 0..120 {
+            sleep(Duration::from_millis(100)).await;
+            let first_end = cluster.controllers[third]
+                .peek(|it| it.rules().filter_map(|rule| rule.orders[0].until).min());
+            let late_ms = first_end.map_or(0, |end| cluster.world.now().ms_since(end));
+            assert!(late_ms < 1500, "{late_ms} ms late, with a drain after {drained_after_ms}");
+        }
+        assert_ne!(cluster.roles()[0], drained);
+        assert!(cluster.filters().is_empty());
     }
 }
 

@@ -291,6 +291,19 @@ fn an_order_that_ran_out_while_nothing_could_be_committed_gets_its_notice_and_th
 }
 
 #[test]
+fn a_new_leader_puts_an_orders_end_off_only_if_the_last_was_late_with_its_notice() {
+    for (follows_ms, lasts) in [(16_500, 4), (19_000, 5)] {
+        let mut rig = ordered_for_twenty_seconds(&["udp"]);
+        rig.follow(follows_ms);
+        let ends_in = (1..10).find(|_| {
+            rig.pass(1, &Second::quiet());
+            rig.targets().is_empty()
+        });
+        assert_eq!(ends_in, Some(lasts), "{follows_ms}");
+    }
+}
+
+#[test]
 fn an_order_ends_though_every_commit_is_slow() {
     let mut rig = ordered_for_twenty_seconds(&["udp"]);
     for _ in 0..10 {

@@ -426,6 +426,14 @@ impl Rig {
         self.tick();
     }
 
+    /// It hears another controller lead for so long, and that one commits nothing.
+    pub(crate) fn follow(&mut self, ms: i64) {
+        for _ in 0..ms / 100 {
+            self.stall(100);
+            self.decider.handle_other_leader(context!(self));
+        }
+    }
+
     pub(crate) fn lead(&mut self) {
         for command in self.propose() {
             self.apply(command).unwrap();
