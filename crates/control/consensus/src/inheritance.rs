@@ -74,7 +74,9 @@ impl Contents {
             }
         };
         for command in own {
-            state.apply(decode(command)?);
+            let mut command = decode(command)?;
+            state.prepare(&mut command);
+            state.apply(command);
         }
         Ok(state)
     }

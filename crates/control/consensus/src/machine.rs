@@ -22,6 +22,9 @@ pub trait Machine: Clone + Default + Serialize + DeserializeOwned + Send + Sync 
     type Command: Serialize + DeserializeOwned + Send + Sync;
     type Outcome: Serialize + DeserializeOwned + Send;
 
+    /// Does the slow part of the next command's work, while others can still read the state.
+    fn prepare(&self, _: &mut Self::Command) {}
+
     /// Must depend on nothing but `self` and the command.
     fn apply(&mut self, command: Self::Command) -> Self::Outcome;
 }
@@ -106,7 +109,8 @@ impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
                 EntryPayload::Normal(Encoded::Own(command)) => {
                     self.apply_inherited(&mut inherited).await?;
                     self.inheritance = None;
-                    let command = decode(&command)?;
+                    let mut command = decode(&command)?;
+                    self.state.borrow().prepare(&mut command);
                     self.state.send_modify(|state| outcome = Some(encode(&state.apply(command))));
                 }
                 EntryPayload::Membership(membership) => {

@@ -36,6 +36,7 @@ mod state;
 mod strangers;
 mod tenure;
 mod upgrades;
+mod uploads;
 
 use std::sync::Arc;
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use floodwall_consensus::Machine;
 use floodwall_model::{Epoch, Lineage, NodeName, Place, Plan, Plans, Role, Time};
 use floodwall_rules::{Command, Ledger, Origin, Refusal, Rule};
@@ -13,11 +14,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::access::{Access, Actor, Deed, Denial, Token};
 use crate::drains::{Drain, Drains};
-use crate::files::{Base, Draft};
+use crate::files::{Base, Draft, PackedTexts};
 use crate::hearing::{Hearing, News, collectors_of};
 use crate::orders;
 use crate::plans::{Found, Registry, Rejection, Reloaded};
 use crate::repeats::Repeats;
+use crate::uploads::{PIECE_BYTES, Pieces, Uploads};
 
 /// One entry of the log.
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,6 +49,20 @@ pub(crate) enum Change {
     ConfirmUpgrade,
     /// The leader has found changes in who hears each router.
     Heard(News),
+    /// The next piece of a large change.
+    Piece(Pieces, Bytes),
+    /// The change that these pieces make up, which each controller works out for itself.
+    Uploaded(Pieces, #[serde(skip)] Option<Box<Change>>),
+}
+
+impl Change {
+    /// Whether it may be too long for one entry.
+    pub(crate) fn is_large(&self) -> bool {
+        let (Self::Asked(_, Request::Reload(draft)) | Self::Started(_, Found::Draft(draft))) = self else {
+            return false;
+        };
+        draft.plan.footprint() + draft.texts.as_ref().map_or(0, PackedTexts::size) > PIECE_BYTES
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -71,6 +87,8 @@ pub enum Outcome {
     Nothing,
     /// A drain's nodes and its end.
     Drained(Vec<NodeName>, Time),
+    /// Some of a large change's pieces had been forgotten, so it was not made.
+    Incomplete,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -89,13 +107,22 @@ pub struct State {
     pub(crate) upgrade: Option<Order>,
     /// When the last sound backup began.
     pub(crate) backed_up_at: Option<Time>,
+    #[serde(default)]
+    uploads: Uploads,
 }
 
 impl Machine for State {
     type Command = Proposal;
     type Outcome = Outcome;
 
+    fn prepare(&self, proposal: &mut Proposal) {
+        if let Change::Uploaded(pieces, change) = &mut proposal.change {
+            *change = self.uploads.assemble(*pieces).map(Box::new);
+        }
+    }
+
     fn apply(&mut self, Proposal { at, change }: Proposal) -> Outcome {
+        self.uploads.forget_old(at);
         let (earlier, edits) = (self.registry.dated().cloned(), self.registry.waiting_edits());
         let room = earlier.as_ref().map(|plan| (plan.policy.budget, plan.policy.trusted.len()));
         let (meaning, newest) = (self.registry.meaning, self.registry.newest().cloned());
@@ -116,6 +143,11 @@ impl Machine for State {
             Change::Date(promised) => self.date(promised, at),
             Change::ConfirmUpgrade => self.registry.holders.unconfirmed_from = None,
             Change::Heard(news) => self.hearing.apply(news),
+            Change::Piece(before, piece) => self.uploads.add(before, piece, at),
+            Change::Uploaded(pieces, change) => {
+                self.uploads.remove(pieces);
+                return change.map_or(Outcome::Incomplete, |it| self.apply(Proposal { at, change: *it }));
+            }
             Change::Begin(lineage, is_backup) => self.begin(lineage, is_backup, at),
             Change::Tokens(controller, tokens) => {
                 if self.access.list(tokens) {

@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use floodwall_controller::{
     Actor, Base, Deed, Denial, Error, Files, Handle, PackedTexts, Rejection, Reloaded, Route, Token,
+    Unavailable,
 };
 use floodwall_fakes::{Conditions, DiskImage};
 use floodwall_model::{Place, Plan, Privilege};
@@ -297,18 +298,64 @@ async fn a_revoked_token_changes_nothing_and_the_audit_log_outlives_every_contro
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "although its plan took effect"]
-async fn known_issue_a_large_reload_over_slow_links_succeeds_if_its_plan_takes_effect() {
-    let cluster = Cluster::running(1).await;
-    // A connection then carries 10 Mbit/s, and these notes pack to over 8 MB.
-    cluster.world.set_conditions(Conditions { delay: Duration::from_millis(200), ..Conditions::default() });
-    sleep(Duration::from_secs(3)).await;
-    let notes = (0..1_u64 << 20).map(|nth| format!("{:x}", nth.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
-    let texts = Some(PackedTexts::new("", &String::from_iter(notes)));
-    let files = Files { base: Base::Any, texts, plan: plan("bolt") };
-    let leader = &cluster.controllers[cluster.roles()[0]];
-    let failure = leader.reload(deed("reload"), files, Route::Forced).await.err();
-    sleep(Duration::from_secs(40)).await;
-    assert_plan(&cluster, 2, "bolt");
-    assert!(failure.is_none(), "{failure:?}, although its plan took effect");
+async fn a_large_reload_over_slow_links_succeeds_and_other_commits_pass_it() {
+    for place in [0, 1] {
+        let cluster = Cluster::running(1).await;
+        // A connection then carries 10 Mbit/s, and these notes pack to over 8 MB.
+        cluster
+            .world
+            .set_conditions(Conditions { delay: Duration::from_millis(200), ..Conditions::default() });
+        sleep(Duration::from_secs(3)).await;
+        let notes = (0..1_u64 << 20).map(|nth| format!("{:x}", nth.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+        let texts = Some(PackedTexts::new("", &String::from_iter(notes)));
+        let files = Files { base: Base::Any, texts, plan: plan("bolt") };
+        let [leader, reloading] = [0, place].map(|place| &cluster.controllers[cluster.roles()[place]]);
+        let others = async {
+            loop {
+                // A commit takes 1.3 s here by itself, a piece 0.8 s more, and all the pieces 7 s.
+                let commit = timeout(Duration::from_secs(4), leader.command(Command::Pause(false)));
+                commit.await.expect("it does not wait for the whole reload").unwrap();
+                sleep(Duration::from_millis(700)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            reloaded = reloading.reload(deed("reload"), files, Route::Forced) => assert!(reloaded.unwrap().changed),
+            never = others => never,
+        }
+        sleep(Duration::from_secs(40)).await;
+        assert_plan(&cluster, 2, "bolt");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_reload_whose_leader_dies_is_made_whole_or_not_at_all_and_can_be_repeated() {
+    for dies_after_ms in (0..1500).step_by(125) {
+        let mut cluster = Cluster::running(1).await;
+        cluster
+            .world
+            .set_conditions(Conditions { delay: Duration::from_millis(40), ..Conditions::default() });
+        let notes = (0..1_u64 << 18).map(|nth| format!("{:x}", nth.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+        let texts = Some(PackedTexts::new("", &String::from_iter(notes)));
+        let files = Files { base: Base::Any, texts, plan: plan("bolt") };
+        let [leader, follower, _] = cluster.roles();
+        let handle = cluster.controllers[follower].clone();
+        let reload = || handle.reload(deed("reload"), files.clone(), Route::Forced);
+        let (first, ()) = tokio::join!(biased; reload(), async {
+            sleep(Duration::from_millis(dies_after_ms)).await;
+            cluster.kill(leader);
+        });
+        cluster.start(leader).await;
+        sleep(Duration::from_secs(10)).await;
+        match first {
+            Ok(_) => assert_plan(&cluster, 2, "bolt"),
+            Err(Error::Unavailable(Unavailable::Interrupted)) => {}
+            Err(_) => assert_plan(&cluster, 1, "acme"),
+        }
+        reload().await.unwrap();
+        drop(handle);
+        cluster.restart_controllers().await;
+        sleep(Duration::from_secs(10)).await;
+        assert_plan(&cluster, 2, "bolt");
+    }
 }
