@@ -54,4 +54,14 @@ No timer or vote can release a pledge safely, because the second and third machi
 
 So a pledge mends a reboot only by breaking a promised case. Without one, the operator can end either wait by starting the drained machine.
 
-The twin above covers a reboot beside a machine that has fallen silent, drained or not, and however the second stopped. It does not cover a third machine that is known to have stopped with its replica, since that one cannot rejoin unseen by the first. A design that uses this may exist, so that case is a known issue.
+The twin above covers a reboot beside a machine that has fallen silent, drained or not, and however the second stopped. It does not cover a third machine that is known to have stopped with its replica, since that one cannot rejoin unseen by the first. That case is a known issue.
+
+A design for it was worked out on paper, and not built. The third controller would say farewell with its last mark, and the second could then count that mark as its answer, if the third has not been admitted since. There are three ways in, and the first machine must be able to rule out each.
+
+| the third could be admitted by | what rules it out |
+| --- | --- |
+| Every other controller. | The first controller has not been asked since the farewell. |
+| Two witnesses. | The first replica has not been asked since, and the third replica has said farewell too, in the life to which that controller last gave a mark. |
+| A leader. | Nothing yet. The third can ask the second, which confirms its lead with the first and does not say for whom. That question would have to be passed on, and noted by the first before the answer. |
+
+So it takes two farewells that are sent after the last write, a name for each replica's life, and a change to how a leader is confirmed. A fault in any of them loses committed changes, while the bug costs only a wait that the operator can end. Having the witnesses forget a stopped controller's mark is simpler, but it repeats the pledge's fault, since that controller could not return beside a dead one.
