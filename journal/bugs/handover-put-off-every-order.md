@@ -8,6 +8,8 @@
 
 **Not chosen.** The heir could simply be told that it was handed the lead. But a drained controller can win the election that ends a real outage, and hand over at once.
 
-**What remains.** The soak's 61 listings were not read one by one, so some may have had another cause.
+**A second cause.** With that fix, three minutes of the soak with no faults still had one order 2.2 s late. Another target's suppression had lapsed a tenth of a second before its own order ended. That order had been owed no notice, since its target could not be blocked. But an overdue order with no notice was taken for one whose notice had been lost, and so all orders waited. A notice now counts as lost only if it was owed at the leader's last look too.
 
-**Tests.** `orders_end_on_time_across_a_handover`, which failed before, and `a_new_leader_puts_an_orders_end_off_only_if_the_last_was_late_with_its_notice`.
+**What remains.** The 61 listings of the long soak were not read one by one, so some may have had a third cause.
+
+**Tests.** `orders_end_on_time_across_a_handover`, `a_pause_that_ends_together_with_an_order_puts_off_no_end`, `an_order_whose_notice_is_lost_again_and_again_waits_for_it` and `a_new_leader_puts_an_orders_end_off_only_if_the_last_was_late_with_its_notice`.

@@ -10,6 +10,7 @@
 //! so all the orders that have notice are judged when the first of them ends.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::BitOr;
 use std::time::Duration;
 
@@ -42,27 +43,32 @@ pub(crate) struct Respite {
     until: Option<Instant>,
     /// The version of the rule set in which it last found that the leader owed a notice or an end.
     owed_in: Option<u64>,
+    /// The targets that were owed a notice at the last poll.
+    owed: BTreeSet<IpNet>,
 }
 
 impl Respite {
     /// Keeps step with another controller that leads, so that taking over from it is no outage unless it had fallen behind.
-    fn follow(&mut self, owes_notice: bool, context: Context<'_>) {
+    fn follow(&mut self, notices: &[(IpNet, Time)], context: Context<'_>) {
         let Context { ledger, now, instant, .. } = context;
-        let owed_in = (owes_notice || ledger.is_expiry_due(now)).then(|| ledger.version());
+        let owed_in = (!notices.is_empty() || ledger.is_expiry_due(now)).then(|| ledger.version());
         if std::mem::replace(&mut self.owed_in, owed_in).is_none_or(|before| Some(before) != owed_in) {
-            self.poll(owes_notice, context);
+            self.poll(notices, context);
         } else if self.polled_at.is_none_or(|at| instant - at > OUTAGE) {
             self.until = None;
         }
     }
 
     /// The milliseconds that are left of it, at a moment at which commands can be proposed.
-    fn poll(&mut self, owes_notice: bool, context: Context<'_>) -> i64 {
+    fn poll(&mut self, notices: &[(IpNet, Time)], context: Context<'_>) -> i64 {
         let Context { ledger, now, instant, .. } = context;
         let follows_outage = self.polled_at.replace(instant).is_none_or(|at| instant - at > OUTAGE);
         let overdue = || ledger.expiring_by(now).filter(|rule| may_be_blocked(rule.target(), context));
-        if overdue().any(|rule| rule.orders.iter().any(|it| it.is_owed_notice(now)))
-            || (follows_outage && self.until.is_none() && (owes_notice || overdue().next().is_some()))
+        // An order whose target could not be blocked until just now was owed no notice, so none was lost.
+        let owed = std::mem::replace(&mut self.owed, notices.iter().map(|(target, _)| *target).collect());
+        let mut was_owed = overdue().filter(|rule| follows_outage || owed.contains(&rule.target()));
+        if was_owed.any(|rule| rule.orders.iter().any(|it| it.is_owed_notice(now)))
+            || (follows_outage && self.until.is_none() && (!notices.is_empty() || overdue().next().is_some()))
         {
             self.until = Some(instant + Duration::from_millis(NOTICE_MS as u64));
         }
@@ -78,12 +84,13 @@ fn may_be_blocked(target: IpNet, Context { ledger, plan, now, .. }: Context<'_>)
 impl Decider {
     /// For each tick in which another controller is heard to lead.
     pub fn handle_other_leader(&mut self, context: Context<'_>) {
-        self.respite.follow(self.notices(context).is_some(), context);
+        self.respite.follow(&self.notices(context), context);
     }
 
     pub(crate) fn expiries(&mut self, context: Context<'_>) -> impl Iterator<Item = Command> {
         let notices = self.notices(context);
-        let respite_ms = self.respite.poll(notices.is_some(), context);
+        let respite_ms = self.respite.poll(&notices, context);
+        let notices = (!notices.is_empty()).then_some(Command::Notice(notices));
         let inherit = (respite_ms <= AHEAD_MS).then(|| self.inheritances(context)).flatten();
         let expire =
             (respite_ms == 0 && context.ledger.is_expiry_due(context.now)).then_some(Command::Expire);
@@ -91,14 +98,14 @@ impl Decider {
     }
 
     /// Where nothing could follow an order, notice would only raise an alert for a flood that is still stopped.
-    fn notices(&self, context: Context<'_>) -> Option<Command> {
+    fn notices(&self, context: Context<'_>) -> Vec<(IpNet, Time)> {
         let ahead = |lag: Epoch| context.now.plus_ms(NOTICE_MS + 1000 * lag);
         let each = context.ledger.expiring_by(ahead(KEPT_SECONDS)).filter_map(|rule| {
             let by = ahead(self.watch_of(rule).map_or(0, |it| it.standing.export_lag));
             (rule.orders.iter().any(|it| it.is_owed_notice(by)) && may_be_blocked(rule.target(), context))
                 .then_some((rule.target(), by))
         });
-        Some(each.unique().collect_vec()).filter(|list| !list.is_empty()).map(Command::Notice)
+        each.unique().collect()
     }
 
     fn inheritances(&self, context: Context<'_>) -> Option<Command> {

@@ -304,6 +304,31 @@ fn a_new_leader_puts_an_orders_end_off_only_if_the_last_was_late_with_its_notice
 }
 
 #[test]
+fn a_pause_that_ends_together_with_an_order_puts_off_no_end() {
+    let mut rig = ordered_for_twenty_seconds(&["udp"]);
+    rig.apply(Command::Pause(true)).unwrap();
+    rig.pass(20, &Second::quiet());
+    assert_eq!(rig.targets(), [VICTIM]);
+    rig.apply(Command::Pause(false)).unwrap();
+    rig.pass(1, &Second::quiet());
+    assert!(rig.targets().is_empty());
+}
+
+#[test]
+fn an_order_whose_notice_is_lost_again_and_again_waits_for_it() {
+    let mut rig = ordered_for_twenty_seconds(&["udp"]);
+    rig.pass(15, &Second::quiet());
+    for _ in 0..5 {
+        rig.stall(1500);
+        rig.propose();
+    }
+    rig.pass(3, &Second::quiet());
+    assert_eq!(rig.targets(), [VICTIM]);
+    rig.pass(2, &Second::quiet());
+    assert!(rig.targets().is_empty());
+}
+
+#[test]
 fn an_order_ends_though_every_commit_is_slow() {
     let mut rig = ordered_for_twenty_seconds(&["udp"]);
     for _ in 0..10 {
