@@ -5,7 +5,7 @@ estimated from a share that some earlier second had shown. Most wrong ends had o
 disagreed, a share did not hold for the next pulse, or a counter for a whole target was read as one flood's.
 
 Now each controller keeps one account, with bounds for every attack, class and second, and everything else reads it.
-[When a rule ends](../docs/rule-ends.md) has the rules.
+[When a rule ends](../docs/rule-ends.md) and [its note on internals](../docs/internals/accounts.md) have the rules.
 
 ## The test came first
 

@@ -12,7 +12,7 @@
 
 **The checker's `wide-row`.** Two rules had once stayed over a minute too long there. On a debug build and a very busy machine, one of five runs passed. In the two that were traced, the counts restarted as the carpet began on the /11, because its shard's replicas fell behind, and a second had no reading or lacked deltas. Such a second is not quiet, so this is the known issue of starved replicas. It was not run on a release build.
 
-The last three moved from the known issues to [the manual](../../docs/detection.md#when-a-rule-ends).
+The last three moved from the known issues to [the manual](../../docs/rule-ends.md).
 
 **A second review** looked for an early end or a wrong answer among these. The lift to look is the only one that lets a flood pass, and no fix exists for it. Starved replicas are a known issue. The rate limit, the missing nodes and the slow commit only hold a rule longer. The split flood stays filtered, and merely does not step up.
 

@@ -1,7 +1,7 @@
 # Listed as bugs, but limits of what export shows
 
 **Found by** the project's own checks and by reading. They had no tests. Each was read against the interface, and moved to
-`docs/flow-export.md` or `docs/routers.md`. Nothing was changed in the code for them.
+`docs/flow-export.md`, `docs/routers.md` or `docs/dual-export.md`. Nothing was changed in the code for them.
 
 - **Minutes are complete from a router's eleventh silent minute.** The interface says that a silent exporter makes windows partial for ten minutes, and then shows in health.
 - **An sFlow agent's loss of under 19% of its samples.** The bound is on the samples that are exported, and this loss leaves no number or counter behind.

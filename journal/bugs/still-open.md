@@ -63,7 +63,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | A window can [stay open for over 4 s](../final-seeds-0.6.0.md#a-window-waits-for-a-collector-that-died-twice) (4.7 s was seen) when a collector restarts and dies again within seconds. | `known_issue_a_window_settles_in_time` |
 | With dual export, undisturbed windows can be [partial for a handover](../final-check-0.7.0.md#long-runs) (16 in one soak). It has not been traced. | [the checker's](../../checker/README.md) `soak --seed 60601 --seconds 1800` |
 | After faults, a window can be refused as unknown, omit a silent router while it is open, or stay partial. These are [rare and untraced](../more-failures.md#the-simulator). | simulator seeds 1000520296, 2000520070 and 1000521055 |
-| Behind a steady IPFIX cache that pauses for over 300 ms, a flood at 1.1 times its limit [can take 4.3 s](../../docs/flow-export.md#caution) to block, and one at 1.25 times 1.7 s. Such caution, against a step that no header has shown, falls on 20 of 150 seeded caches of all kinds. | `known_issue_a_steady_ipfix_caches` |
+| Behind a steady IPFIX cache that pauses for over 300 ms, a flood at 1.1 times its limit [can take 4.3 s](../../docs/internals/exporters.md#caution) to block, and one at 1.25 times 1.7 s. Such caution, against a step that no header has shown, falls on 20 of 150 seeded caches of all kinds. | `known_issue_a_steady_ipfix_caches` |
 | After an sFlow agent's stop whose backlog is lost, [slack and caution](../../docs/flow-export.md#slack) can delay a weak flood by more than the stop's length. After 3 s, 1.1 times a limit was 8.3 s overdue, and twice a limit was on time. | `known_issue_a_lasting_flood_after_a_stop` |
 | If every node restarts just after a collector was retired, [its counts of the unsaved minute are gone](retired-collector-takes-its-unsaved-counts.md) (2 of 2 runs). Its windows are refused, and the minute is partial. | `ops/retired_collector_takes_its_unsaved_counts` |
 | After a power cut everywhere, [commits wait](../../docs/failures.md#when-commits-wait) for a missing controller. After all of a shard's replicas restart, the windows of saved minutes are gone early. | none |
