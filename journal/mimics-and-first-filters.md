@@ -66,7 +66,7 @@ This had been seen only on a starved machine. Pausing each part in turn for 1.7 
 
 - A paused router sends a carpet of 0.3 s and then other floods, so its subnet is rightly blocked.
 - Paused replicas block only the hosts.
-- A paused collector gets the subnet blocked after about 1.55 s, as in the one failure whose log was kept. The wait for a silent collector should have lasted 2.3 s, and why it ends early has not been found (`detect/paused_collector_blocks_a_subnet`).
+- A paused collector gets the subnet blocked after about 1.55 s, as in the one failure whose log was kept. That [has been mended](bugs/host-floods-blocked-their-subnet.md#a-paused-collector).
 
 ## Real packets
 

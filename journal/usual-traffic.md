@@ -49,6 +49,8 @@ The cost was taken from one collector at its share of half the carrier, with `fl
 
 Thirty collectors then take 220 to 245 MiB more, or about 4% of the cluster's 5,600. The database's cache could have added 4 MiB to each, so the file is closed between writes. By `perf`, the profile's functions took 0.3% of a collector's time, before that change.
 
+One run of a release build at half the carrier, on an idle machine, agrees. Its 30 profiles and open periods hold 192 MiB by the table above, which is 2.5% of that cluster's 7,758. Of 47,374 samples by `perf`, 65 were in the profile's own functions. Adding the functions that it may be inlined in, all database work and all stable sorts makes 846, or 1.8%.
+
 ## Ramps that a lucky span proves
 
 In 13 of 300 ramps the rule still hit the service or let the flood pass. The short past and the wide ranges were the wrong suspects. In each run that was traced, the profile had not been used at all. A ramp is proved by its luckiest span, which showed up to 1.7 times the limit at a true load of about 1.1. That passed for a sudden flood, so the last ten seconds became usual, with the flood in them.
