@@ -88,6 +88,6 @@ The manual grew back to about 44,000 words, because each fix added a sentence ab
 
 Each sentence was put to one question: does an operator see this, or act on it? If so it stayed. If only a developer needs it, it went to a short note in `docs/internals/`. Otherwise it was deleted, since a test holds the behaviour. Pairs of situations that send the same bytes stayed with the setting that avoids them, and so did measured rates of mistakes. A script compared the code blocks and the quoted names before and after, to show that no command was lost.
 
-The manual now has about 31,500 words. The notes have about 3,700, of which 1,900 are the architecture and the guide to the tests, which were moved whole. The advice on an aggregator's disk is worked out from [a measured minute and a day's index](minutes.md#compression), and no month was measured.
+The manual now has about 31,600 words. The notes have about 3,800, of which 2,000 are the architecture and the guide to the tests, which were moved whole. The advice on an aggregator's disk is worked out from [a measured minute and a day's index](minutes.md#compression), and no month was measured.
 
 The tutorial was then typed into network namespaces. Every command worked, but nothing said what they should print. Its last step showed a fault in the product. After the flood stopped, every window behind pmacct's sFlow could stay partial as `delayed`, which held the rule. That happened in four runs of six, and in two of three with 0.7.0, all on a crowded machine. The one such run that was followed until its windows recovered took about 110 s. The cause was not found.
