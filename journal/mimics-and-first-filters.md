@@ -35,11 +35,26 @@ An independent check found a way around the burden. Beside a vector of another c
 
 ## Cheap matches
 
-Under 15%, a service's packets are still traded for a part of the flood that has plainly risen. A QUIC server beside random lengths at twice its limit lost 8% in 88 of 100 runs. It now does in 27 of 200. With the server at 0.05 and 0.4 times its limit, an independent check counted 46 and 28 of 60, though harmless matches would leave about a tenth of the flood.
+Under 15%, a service's packets are still traded for a part of the flood that has plainly risen, though harmless matches would leave under the protected load. That bug is open. The rule below mends most of it, and is only [a patch](../experiments/harmless-matches-first.patch): with it the corpus's quiet QUIC flood missed its goal at one of four seeds (81%), and it has had no independent check.
 
-Sparing always would contradict the goal that each of the corpus's floods loses 85% of its packets. The quiet QUIC server has lengths up to 700 and from 1,228 to 1,380, and its flood has 600 to 1,450. Harmless matches leave 0.65 times the limit, which is protected, and drop only 70% of the flood.
+Sparing always would contradict the goal that each of the corpus's floods loses 85% of its packets. The quiet QUIC server has lengths up to 700 and from 1,228 to 1,380, and its flood has 600 to 1,450. Harmless matches leave 0.65 times the limit, which is protected, and drop only 70% of the flood. The goal wins there. Otherwise every answer that hits the service gives way in the patch to a harmless one that stops the flood and leaves at most 15% of it (`search/sparing.rs`).
 
-That does not excuse a trade where harmless matches leave under 15% of the flood. Forbidding it in the search's last step took those counts only to 45 and 21 of 60, and was dropped.
+These are the runs of 60 in which a QUIC server loses over a twentieth of its packets to a flood of random lengths, at a worth of 100.
+
+| service and flood, in limits | harmless matches leave | without the rule | with it |
+| --- | --- | --- | --- |
+| 0.05 and 2 | 0.29 | 45 | 12 |
+| 0.2 and 2 | 0.44 | 38 | 0 |
+| 0.1 and 4 | 0.58 | 46 | 9 |
+| 0.3 and 4, of other lengths | 0.57 | 39 | 1 |
+| 0.4 and 2 | 0.64 | 21 | 5 |
+| 0.6 and 2 | 0.84 | 33 | 31 |
+
+Forbidding the trade among the answers that the search had found anyway gained next to nothing. It had no harmless one among them: a match was scored with a range of source ports that missed the service's few samples by luck, and was installed without that range. The harmless search pays for that. Making every search pay put a likeness of the corpus's QUIC flood under its goal in 20 of 60 runs, against 6 before and 8 now. Allowing two errors on the 15% in place of one made that 13.
+
+A first filter in doubt trades, since under 1% may leave the limit, and is narrowed after 1.5 s. That used to be refused whenever the last tenth of a second might be over the limit and was above the usual traffic, as any leak is. It is now compared with the whole span, which took the third row from 23 to 9.
+
+**What remains.** The first row has some 30 usual samples, which often miss the part that is hit, and its round ranges leave 14.7% of the flood. In the last row a choice has about a hundred samples of what would pass, and those cannot tell 0.84 from 1. A rule is never narrowed on such doubt. A longer look could tell, but a search holds 256 samples.
 
 ## First filters that leave the limit
 

@@ -3,6 +3,8 @@
 //! Edges may hide what they drop, so that traffic has left the export does not show that it has ended. It shows that only at a
 //! router which went on exporting the rule's other traffic, and only for as long as it did.
 
+use std::collections::HashMap;
+
 use floodwall_model::{Portion, Selector};
 use itertools::Itertools;
 
@@ -82,13 +84,26 @@ impl Course<'_> {
             [self.first, others].iter().all(|all| all.iter().any(|it| headers.are_hit_by(it) == Some(true)))
         };
         let dropped = self.traffic.iter().filter(is_dropped).map(|it| (it.router, it.ago[0]));
-        let latest = dropped.into_grouping_map().reduce(|latest, _, ago| latest.min(ago));
+        let shown = dropped.into_group_map().into_iter();
+        let latest: HashMap<_, _> =
+            shown.filter_map(|(router, ago)| Some((router, self.went_on_to(ago)?))).collect();
         let sight = |it: &Timed| {
             let shown = latest.get(&it.router).copied().filter(|ago| *ago <= self.changed - INSTALLING);
             // A cache may hold the rest of its flow.
             shown.unwrap_or(self.began).max(it.lag + 2.0 * (it.ago[0] - it.ago[1]))
         };
         own.into_iter().map(|it| (it, sight(it))).collect()
+    }
+
+    /// The last of a router's times, if they go on from the commit. An edge that loses its filter for a moment shows traffic that
+    /// it had hidden for most of that while.
+    fn went_on_to(&self, mut ago: Vec<f32>) -> Option<f32> {
+        ago.retain(|it| *it < self.changed);
+        ago.push(self.changed);
+        ago.sort_by(f32::total_cmp);
+        let longest_gap =
+            ago.iter().tuple_windows().map(|(later, earlier)| earlier - later).fold(0.0, f32::max);
+        (longest_gap <= INSTALLING.max((self.changed - ago[0]) / 2.0)).then_some(ago[0])
     }
 
     /// The evidence that some traffic fell to its usual load at a time, if that is enough.

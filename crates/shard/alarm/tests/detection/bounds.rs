@@ -138,6 +138,18 @@ fn a_few_new_packets_in_another_protocol_are_a_client_until_they_go_on() {
     }
 }
 
+/// Harmless matches would leave a tenth of the flood, and under half of the limit.
+#[test]
+#[should_panic(expected = "the service is hit")]
+fn known_issue_a_service_is_not_traded_for_the_last_tenth_of_a_flood() {
+    let (service, flood) = (pairs()[3].0.clone(), vec![udp(1.0, HIGH, 443, 100..=1300)]);
+    for seed in 0..10 {
+        let mut trial = Trial::new(seed, (service.clone(), 0.2), (flood.clone(), 2.0));
+        trial.shard.play_until(ONSET + 3000);
+        assert!(trial.shard.dropped(host(), &service, ONSET + 3000) <= 0.05, "the service is hit");
+    }
+}
+
 /// A flood, a part of which imitates the service and lifts it to some load. The rest has a load of its own, and is easily told.
 fn with_a_mimic(worth: u64, [own, load, rest]: [f64; 3], seed: u64, end: i64) -> Shard {
     let (mut shard, service) = (with_worth(worth, seed), &voice()[..1]);
