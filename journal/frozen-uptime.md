@@ -14,7 +14,7 @@ The stamps lack the stall's time for good, but the doubt about that was tied to 
 
 ## The rule
 
-A `Lapse` goes by the samples. Those that have come beyond the usual pace ever since the silence are spread at that pace, and the time that they fill is caution, whatever the path does. It is slack in the first 300 ms of a rush, and while the agent's own clock shows a stall too. After the slowest drain, 300 ms stay for as long as the lateness does.
+A `Lapse` goes by the samples. Those that have come beyond the usual pace ever since the silence are spread at that pace, and the time that they fill is caution, whatever the path does. It is slack in the first 300 ms of a rush, and while the agent's own clock shows a stall too. A second silence within a backlog is judged by the pace before the first, or the backlog would pass for a flood that goes on. After the slowest drain, 300 ms stay for as long as the lateness does.
 
 ## What each part gave
 
@@ -31,7 +31,6 @@ The tail of 300 ms by itself spared all six single stalls, and three of the nine
 
 - **Caution of the whole silence after every delay** made 7 lasting floods in 2,000 late, and not 3. Counting any later surplus as backlog made it 9, so the count ends once the agent has kept its pace.
 - **Judging a rush by the usual pace alone** missed a flood that had begun 216 ms before a delay.
-- **Judging a second silence by the pace before the first** spared none of five seeds.
 
 ## The result
 

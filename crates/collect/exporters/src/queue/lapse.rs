@@ -37,19 +37,23 @@ pub(super) struct Lapse {
 }
 
 impl Lapse {
-    /// Keeps what is left of an `earlier` one, whose backlog has lifted the `pace`.
+    /// Keeps what is left of an `earlier` one, whose backlog may have lifted the paces.
     pub(super) fn new(
         silence: Ms,
         heard: &Heard,
         [pace, latest_pace]: [f32; 2],
         earlier: Option<Self>,
     ) -> Self {
-        let (length, pace, backlog) = match earlier.filter(Self::may_drain) {
-            Some(earlier) => (silence.max(earlier.length), pace.min(earlier.pace), earlier.backlog),
-            None => (silence, pace, 0),
-        };
-        let length = length.max(heard.arrived - heard.sent);
-        Self { length, pace, latest_pace, samples: 0.0, passed: 0, backlog, is_calm: false }
+        let length = silence.max(heard.arrived - heard.sent);
+        let new = Self { length, pace, latest_pace, samples: 0.0, passed: 0, backlog: 0, is_calm: false };
+        let Some(earlier) = earlier.filter(Self::may_drain) else { return new };
+        Self {
+            length: length.max(earlier.length),
+            pace: pace.min(earlier.pace),
+            latest_pace: if earlier.is_calm { latest_pace } else { latest_pace.min(earlier.latest_pace) },
+            backlog: earlier.backlog,
+            ..new
+        }
     }
 
     /// For how long the uptime can have stood still.

@@ -118,6 +118,13 @@ fn an_uptime_that_stands_still_in_every_stall_of_a_mix_blocks_nobody() {
     assert_spared(&Vec::from_iter((0..400).chain(rare)), false);
 }
 
+/// Each has a stall of over 2.5 s, and another besides.
+#[test]
+#[should_panic(expected = "blocked at")]
+fn known_issue_an_uptime_that_stands_still_in_two_stalls_blocks_nobody() {
+    assert_spared(&[870_000_775, 870_002_651, 870_003_105], false);
+}
+
 #[test]
 fn a_flood_that_begins_just_before_a_silence_is_no_backlog() {
     let dice = &mut Dice::new(820_000_288);
