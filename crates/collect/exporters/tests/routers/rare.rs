@@ -38,9 +38,9 @@ replay! {
     two_seconds_are_blocked_16000666: check_two_seconds(16_000_666, Sflow);
     two_seconds_are_blocked_17005571: check_two_seconds(17_005_571, Sflow);
     two_seconds_are_blocked_2857: check_two_seconds(2_857);
-    known_issue_two_seconds_are_blocked_as_a_queue_reorders_820000731: check_two_seconds(820_000_731, Sflow) => "blocked at None";
-    known_issue_two_seconds_are_blocked_as_a_queue_reorders_870002154: check_two_seconds(870_002_154, Sflow) => "blocked at None";
-    known_issue_two_seconds_are_blocked_as_a_queue_reorders_870003234: check_two_seconds(870_003_234, Sflow) => "blocked at None";
+    two_seconds_are_blocked_as_a_queue_reorders_820000731: check_two_seconds(820_000_731, Sflow);
+    two_seconds_are_blocked_as_a_queue_reorders_870002154: check_two_seconds(870_002_154, Sflow);
+    two_seconds_are_blocked_as_a_queue_reorders_870003234: check_two_seconds(870_003_234, Sflow);
     one_second_is_blocked_12008201: check_one_second(12_008_201);
     one_second_is_blocked_12019392: check_one_second(12_019_392);
     one_second_is_blocked_10007409: check_one_second(10_007_409);
