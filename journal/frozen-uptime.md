@@ -30,14 +30,19 @@ The tail of 300 ms by itself spared all six single stalls, and three of the nine
 ## What lost
 
 - **Caution of the whole silence after every delay** made 7 lasting floods in 2,000 late, and not 3. Counting any later surplus as backlog made it 9, so the count ends once the agent has kept its pace.
+- **Judging every second silence by the pace before the first** missed a flood in three short delays. It is done only while the first backlog is still owed.
 - **Judging a rush by the usual pace alone** missed a flood that had begun 216 ms before a delay.
 
 ## The result
 
-On new seeds from 870,000,000, `three_quarters:sflow:frozen:stall` blocks in 0 of 2,000, and `three_quarters:sflow:frozen` in 3 of 4,000. `two_seconds:sflow` misses 2 of 4,000 there, at a worth of 20, and missed both before.
+On new seeds from 890,000,000, `three_quarters:sflow:frozen:stall` blocks in 0 of 2,000, and `three_quarters:sflow:frozen` in 18 of 16,000. That is still over 1 in 1,000. Samples of 4,000 gave from 0 to 5, and were too small to tell.
+
+`two_seconds:sflow` also missed three floods behind an idle agent, before this rule and after. A queue was flushed out of order, and only datagrams with samples waited for those that they had overtaken. Those with only counters now wait too.
 
 A stall of 3 s beside a queue is now spared, and with it the delayed burst of one second that sends the same bytes. No block is owed to that.
 
 ## What remains
 
-Each of the three has a stall of over 2.5 s, and another stall besides. Seeds that were used while designing also left some long stalls beside a path that drains. Caution cannot pass 1.8 s, and more slack would cost a delayed flood of two seconds its block. None was shown to equal such a flood.
+The mixes that are still blocked have a second stall or a path that drains, and often a stall of over 2.5 s. Caution cannot pass 1.8 s, and more slack would cost a delayed flood of two seconds its block. None was shown to equal such a flood.
+
+`two_seconds:sflow` missed 2 of 4,000 from 880,000,000, and 0 of 2,000 from 890,000,000. Each of the two has two delays, one of them over 2.8 s. Seed 880001527 was blocked before this rule, so the rule has cost that flood its block. Both kinds have tests that are expected to fail.

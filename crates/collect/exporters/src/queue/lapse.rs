@@ -47,10 +47,11 @@ impl Lapse {
         let length = silence.max(heard.arrived - heard.sent);
         let new = Self { length, pace, latest_pace, samples: 0.0, passed: 0, backlog: 0, is_calm: false };
         let Some(earlier) = earlier.filter(Self::may_drain) else { return new };
+        let is_owed = !earlier.is_calm && earlier.backlog < earlier.length;
         Self {
             length: length.max(earlier.length),
             pace: pace.min(earlier.pace),
-            latest_pace: if earlier.is_calm { latest_pace } else { latest_pace.min(earlier.latest_pace) },
+            latest_pace: if is_owed { latest_pace.min(earlier.latest_pace) } else { latest_pace },
             backlog: earlier.backlog,
             ..new
         }

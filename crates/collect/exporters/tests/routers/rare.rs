@@ -41,6 +41,8 @@ replay! {
     two_seconds_are_blocked_as_a_queue_reorders_820000731: check_two_seconds(820_000_731, Sflow);
     two_seconds_are_blocked_as_a_queue_reorders_870002154: check_two_seconds(870_002_154, Sflow);
     two_seconds_are_blocked_as_a_queue_reorders_870003234: check_two_seconds(870_003_234, Sflow);
+    known_issue_two_seconds_are_blocked_in_two_delays_880000004: check_two_seconds(880_000_004, Sflow) => "blocked at None";
+    known_issue_two_seconds_are_blocked_in_two_delays_880001527: check_two_seconds(880_001_527, Sflow) => "blocked at None";
     one_second_is_blocked_12008201: check_one_second(12_008_201);
     one_second_is_blocked_12019392: check_one_second(12_019_392);
     one_second_is_blocked_10007409: check_one_second(10_007_409);
@@ -52,7 +54,7 @@ replay! {
     a_small_step_ahead_is_no_late_turn: check_one_second(32_000_126, Sflow);
     a_burst_as_an_agent_begins_is_blocked: check_one_second(50_002_217);
     a_new_caches_first_round_hides_no_burst: check_one_second(50_001_759);
-    known_issue_a_lasting_flood_is_blocked_in_time_12019644: check_lasting_when_disturbed(12_019_644) => "due at";
+    a_lasting_flood_is_blocked_in_time_12019644: check_lasting_when_disturbed(12_019_644);
     a_lasting_flood_is_blocked_in_time_12016829: check_lasting_when_disturbed(12_016_829);
     known_issue_a_lasting_flood_is_blocked_in_time_10013992: check_lasting_when_disturbed(10_013_992) => "due at";
     a_lasting_flood_is_blocked_in_time_11004715: check_lasting_when_disturbed(11_004_715);
