@@ -33,7 +33,7 @@ Each of these was found by running upgrades, and none by the design.
 
 `regressions/soak/upgrades.py` upgrades ten nodes to a build with another protocol and other stores, while a flood begins every 200 ms. It was run with a missing program, refused files, a node that had restarted early, and nodes that were down, cut off or killed half way. The builds were debug builds, on a busy machine. No filter lapsed in those runs, and nothing innocent was blocked. The slowest flood was blocked in 1.3 to 2.5 s, and in up to 3.7 s when six clusters shared two cores. Those runs came before the last two mends above.
 
-After them, ten more upgrades went to another file of the same release, with six clusters on two cores. No filter lapsed in any. The first five counted every record, and blocked every flood within 4.5 s. The other five ran at once under a load of about 170. They took up to 5.2 s, and their minutes lacked 9 to 30% of the records. The likely cause is that starved collectors gave up their backlog, as they do in [any overload](overload.md), but that was not shown.
+After them, ten more upgrades went to another file of the same release, with six clusters on two cores. No filter lapsed in any. The first five counted every record, and blocked every flood within 4.5 s. The other five ran at once under a load of about 170. They took up to 5.2 s, and their minutes lacked 9 to 30% of the records. The likely cause is that starved collectors gave up their backlog, as they do in [any overload](overload.md), but that was not shown. Ten more, with five clusters on those cores and a load under 80, counted every record, let no filter lapse and blocked every flood within 4 s.
 
 Under real systemd with the packaged units, every node kept its process id and none restarted. A filter was in nftables in all 150 looks across the change.
 
