@@ -11,7 +11,6 @@ mod collectors;
 mod copies;
 mod customers;
 mod dossier;
-mod dropped;
 mod excerpts;
 mod filing;
 mod folding;
