@@ -1,5 +1,7 @@
 # The rest of a flood that has changed
 
+**This is still open.** A fix worked, and [was undone](#why-it-was-undone) because it dropped services. The figures after "the fix" below are with [that patch](../experiments/changes-by-totals.patch).
+
 ## The problem
 
 In one of three runs at half the carrier, and one of three at the whole, a blocked flood changed and passed for all 8 s of its next vector. One of 800 floods of real packets did the same behind pmacct. The simulator reproduced it with the carrier's floods that change: 10 of 960 passed for 4.8 to 8 s.
@@ -10,7 +12,7 @@ From 3 s after a choice, what passes needs [a target's own test of chance](looks
 
 No test of the rate can mend this. At a worth of 100, three seconds at 1.02 times the limit have a log-likelihood ratio of 4.8 against a service at 0.85, where a proof needs 20.
 
-## The design
+## The design that was undone
 
 A service begins when it likes, but the rest of a flood begins as the dropped traffic changes. So a rise to about the limit is answered if the totals of the dropped traffic have a plain step, in some class's packets or bytes, within half a second of it. It is answered as a first proof is, so a rest that imitates the service [is spared while it may be a protected load](mimics-and-first-filters.md).
 
@@ -47,12 +49,13 @@ Half the carrier was then played on an idle machine, with 600 changing floods in
 
 The first run of the fix in the simulator gained nothing, because its routers did not export their drops.
 
-## What cannot be told apart
+## Why it was undone
 
-| the same export | the side taken | test |
-| --- | --- | --- |
-| Behind hidden drops, a flood that has changed, and new traffic beside one that has not. | The rest has the deadline of a new flood of its own size. The same holds if the dropped packets and bytes change by less than a tenth. | `behind_hidden_drops_the_rest_is_stopped_as_soon_as_a_new_flood_of_its_size` |
-| The rest of a flood, and a service that begins near the limit just as the flood changes. | It is dropped. A service that brought its host to 0.85 times the limit was hit in 85 of 100 runs then, in 6 if a second lay between the two, and in 1 of 500 from 1.5 s on. | `the_rest_of_a_flood_that_has_changed_is_stopped_within_3_s` |
+A service that begins near the limit just as its flood changes sends the same as the rest of that flood. The fix dropped it. At 0.85 times the limit it was hit in 85 of 100 runs then, and in 6 if a second lay between the two.
+
+An independent check pointed out that a flood which pulses, wobbles or fades has such a step nearly all the time. [A guard](../experiments/changes-by-totals-over-the-swing.patch) counted only steps that were larger than the flood's earlier swing. With it, such floods cost a service in 2 of 960 runs. But a flood that halved once, within a second of a service's rise, still cost it in 9 to 17 of 20 runs at 0.85 times the limit, and in up to 9 at 0.75. A usual TCP service that only grew was then dropped whole.
+
+A dropped service is worse than some seconds at about the limit. So the rest has the deadline of a new flood of its own size, and `known_issue_the_rest_of_a_flood` holds the leak. Comparing shapes, as the first option above does, could tell a flood that only halves from one that takes a new vector. It has not been tried on those cases.
 
 ## Real packets
 
@@ -71,6 +74,8 @@ The first run of the fix in the simulator gained nothing, because its routers di
 | pmacct's sFlow | 7205 | 0 | 0.80 s |
 
 The late one had not changed. A third of that first flood imitates the service, and its first filter [spares that](mimics-and-first-filters.md), so 1.0 to 1.1 times the limit passes. Two more runs gave 6.9 and 26.4 s. `SEED=1` behind softflowd has such a flood too, which took 6.7 to 7.2 s in four runs. At 75976981, which did not yet spare mimics, one run of each seed took 1.5 and 0.4 s.
+
+[Letting the limit go first at the deadline](../experiments/limit-first-at-the-deadline.patch) was tried against those two. The looks go on while the leak is near the limit, and the service is dropped once the whole leak is over the limit and two standard errors over the protected load. `SEED=1` then took 3.1 s twice, and `SEED=7204` took 2.2 and 4.9 s. But mimics at the protected load lost their service in 16 of 360 runs, at 0.85 times the limit in 6 of 360, and at 0.75 in none. Three tests of sparing failed, so it is not in the product.
 
 ## First matches at a worth of 20
 
