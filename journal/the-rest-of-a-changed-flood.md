@@ -53,7 +53,7 @@ The first run of the fix in the simulator gained nothing, because its routers di
 
 A service that begins near the limit just as its flood changes sends the same as the rest of that flood. The fix dropped it. At 0.85 times the limit it was hit in 85 of 100 runs then, and in 6 if a second lay between the two.
 
-An independent check pointed out that a flood which pulses, wobbles or fades has such a step nearly all the time. [A guard](../experiments/changes-by-totals-over-the-swing.patch) counted only steps that were larger than the flood's earlier swing. With it, such floods cost a service in 2 of 960 runs. But a flood that halved once, within a second of a service's rise, still cost it in 9 to 17 of 20 runs at 0.85 times the limit, and in up to 9 at 0.75. A usual TCP service that only grew was then dropped whole.
+An independent check pointed out that a flood which pulses, wobbles or fades has such a step nearly all the time. [A guard](../experiments/changes-by-totals-over-the-swing.patch) counted only steps that were larger than the flood's earlier swing. It took the services that were hit from 126 to 0 of 320 beside pulses, and from 86 to 2 of 320 beside a wobble. But a flood that halved once, within a second of a service's rise, still cost it in 9 to 17 of 20 runs at 0.85 times the limit, and in up to 9 at 0.75. A usual TCP service that only grew was then dropped whole.
 
 A dropped service is worse than some seconds at about the limit. So the rest has the deadline of a new flood of its own size, and `known_issue_the_rest_of_a_flood` holds the leak. Comparing shapes, as the first option above does, could tell a flood that only halves from one that takes a new vector. It has not been tried on those cases.
 
