@@ -38,6 +38,8 @@ the sketch. The files follow the data's path.
 - [The last survey of exporters, and the pairs that lacked a twin](last-survey.md)
 - [A backlog speeds up every host, and a flood's end stops only one](who-speeds-up.md)
 - [A smaller model of clocks and agents, and what was taken from it](small-exporter-model.md)
+- [The last missed floods and wrong windows behind exporters](last-exporter-faults.md)
+- [An uptime that stands still in a stall](frozen-uptime.md)
 - [Sampling rates that may have been replaced](rival-rates.md)
 - [Three habits of real networks](ordinary-export.md)
 - [True time between nodes](true-time.md)
@@ -62,6 +64,7 @@ the sketch. The files follow the data's path.
 - [Choosing a rule's width and classes](choosing-a-rule.md)
 - [A customer's total has a home](customer-totals.md)
 - [Floods that only raise alerts](lookouts.md)
+- [Trouble under every limit](under-every-limit.md)
 - [Counting only what surely lies in a span](spans-under-slack.md)
 - [Detecting under overload](replicas-under-load.md)
 - [Admitting watches](admission.md)
@@ -89,6 +92,7 @@ the sketch. The files follow the data's path.
 - [One record of who hears each router](who-hears-each-router.md)
 - [A carrier's routine, checked by the manual](routine-checked.md)
 - [A restore is declared](restore.md)
+- [Backups while every node runs](backups-while-running.md)
 - [Following the manual through restores, new keys and upgrades](following-the-manual.md)
 - [The final check of 0.6.0: the manual, the scripts and real exporters](final-scripts-0.6.0.md)
 - [Counting quiet seconds](quiet-counting.md), by shares that are now gone
@@ -110,16 +114,19 @@ the sketch. The files follow the data's path.
 - [Matches from the ledger to the edge](matches.md)
 - [Giving up a match](giving-up-a-match.md)
 - [Sparing the usual traffic](sparing-the-usual.md)
+- [The rest of a flood that has changed](the-rest-of-a-changed-flood.md)
 - [Usual traffic is a profile of ten minutes](usual-traffic.md)
 - [A total's picks are a function of its traffic](picks-from-traffic.md)
 - [Mimics, first filters, and floods of real packets](mimics-and-first-filters.md)
 - [A choice of matches is followed by seven looks](looks-after-a-choice.md)
 - [A storm's victims borrow their matches](borrowed-matches.md)
+- [A crowd whose victims all get narrow matches](crowd-with-fine-rules.md)
 - [Judging a filter by its matches](judging-matches.md)
 - [Stopping what a flow record hides](what-a-record-hides.md)
 - [What `installed` means, and moving an edge](installed.md)
 - [What a rule does to a packet](terms.md)
 - [Blocks that never reach the edge](blocks-that-never-arrive.md)
+- [A storm at a full FlowSpec edge](storm-at-a-full-edge.md)
 - [Filter, divert, blackhole](escalation.md)
 - [A step up needs a proof](proved-steps.md)
 - [Readings say what is sure](what-is-sure.md)
@@ -135,6 +142,7 @@ the sketch. The files follow the data's path.
 - [Vetoes and assents](vetoes.md)
 - [Controllers in a storm of rules](storms.md)
 - [Hooks: where delivery is remembered](hooks.md)
+- [Communities, customers' metrics, syslog and the image](outputs-for-other-tools.md)
 - [The gravest page goes first](paging-order.md)
 - [Feeding fifty dashboards](dashboard.md)
 - [Unknown is not zero](screens.md)
@@ -171,6 +179,7 @@ the sketch. The files follow the data's path.
 - [More failures](more-failures.md): further seeds and overloads widened the known issues.
 - [Stored files: damage, full disks and later versions](stored-files.md)
 - [One version of a saved minute](one-version.md)
+- [Upgrades at one moment](upgrades-at-one-moment.md)
 - [A change is made once, and in its turn](changes-once.md)
 - [One converter for what earlier releases stored](converter.md)
 - [A new maintainer's review](review.md)

@@ -36,7 +36,3 @@ An independent check found floods that stayed filtered and never stepped up: 1.5
 | **Add up stretches of 30 s, each less its two fullest seconds, for as long as their mean is over the size.** | Chosen. A span has no longest length, and each second is read once. |
 
 In the rules' rig, whose export is prompt, those three floods step up after 74 s. At 1.1 times it takes 374 s with 30 s of slack, and 344 s at a worth of 5. The export's lag adds to that. Thin flows that heap up to twice their mean of 0.99 times take no step in ten minutes. A controller that restarts begins its sums again from what it can read.
-
-## What remains
-
-Nothing is known to remain.

@@ -725,6 +725,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A row came back from its comment under other columns](comment-outlived-its-column.md)
 - [An unquoted comma in a list gave prefixes to the wrong customer](list-had-a-cell-too-many.md)
 - [A prefix that flapped in a list lost its filter](sync-ended-a-rule.md)
+- [A large reload held up commits, and failed although it took effect](large-reload-held-up-commits.md)
 
 ## Keys, tokens and bundles
 
@@ -868,3 +869,6 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A withdrawal that commits late cuts its record short](late-withdrawal-cuts-the-record.md)
 - [An alarm's time overflowed a subtraction](alarm-time-overflowed.md)
 - [The test run filled its disk](ci-filled-the-disk.md)
+- [A handover put off the end of every order](handover-put-off-every-order.md)
+- [An edge's restart made two vectors look like pulses](restarted-edge-looked-like-a-pulses-end.md)
+- [A SYN flood's matches gave way to the whole signature behind a probe](syn-matches-leaked-behind-a-probe.md)

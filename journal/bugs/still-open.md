@@ -6,28 +6,16 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 
 | what goes wrong, and when | test |
 | --- | --- |
-| Floods on hosts [get their subnet blocked](../mimics-and-first-filters.md) if their only collector is paused for 1.7 s just after they begin. No fix has been tried. | `detect/paused_collector_blocks_a_subnet` |
-| Undeclared copies in two formats and from two addresses [count twice](shared-scan-made-copies-add-up.md#senders-that-cease-to-take-turns) if their senders at first take turns in a fixed order, even after that has ended. Then 0.75 times a limit is blocked (in every run). | `exports/true_copies_add_up`, `known_issue_copies_whose_senders` |
-| A flood that [imitates the service](../mimics-and-first-filters.md), and leaves its target at 0.75 to 0.95 times the limit, gets the service dropped in 50 to 97% of runs. | `known_issue_a_mimic_that_lifts` |
-| If collectors have known a target for only seconds, a slow flood's rule [can hit its service](../usual-traffic.md#what-remains) (up to 2 of 20 runs), or let the flood pass (1 of 20 at 1% a second). | `known_issue_a_slow_flood_is_parted` |
-| A flood that [grows very slowly](../usual-traffic.md#what-remains) beside a heavier service can get a match that hits part of that service (18% of it, in 1 of 60 runs). | `known_issue_a_very_slow_flood_never_costs` |
-| Beside a service at 0.7 times its limit, [one in eight first filters](../mimics-and-first-filters.md) for floods in the service's own kinds leaves the limit, nearly always for under 1.5 s. | `known_issue_under_one_first_filter` |
-| [One of 800 floods](../mimics-and-first-filters.md) of real packets stayed at about its limit for up to 8 s behind pmacct's flow cache. No fix has been tried. | `matches/random_floods_are_stopped` with `IN_TIME=1 EXPORTER=nfprobe SEED=6403`, in some runs |
-| In one of three runs at half the carrier, a blocked flood changed and [got through for 7.9 s](../../docs/performance.md#this-version-against-070). Three runs of 0.7.0 had none. It has not been traced. | `floodwall bench --preset carrier --scale 0.5 --seconds 85 --seed 1`, in some runs |
-| A flood in thin flows of 30 to 60 s is filtered, but [never steps up](../what-is-sure.md#what-remains) at up to about twice the size. Nor does one at 1.25 times a size worth 5. No fix has been tried. | none |
-| An IPFIX cache with uneven scans, whose first six were even by chance, can [hide its first short floods](../small-exporter-model.md) (5 of 2,000 caches). | `known_issue_floods_are_blocked_behind_a_cache_that_began` |
-| Behind an sFlow agent that holds samples for 250 ms, a flood of two seconds can be [missed](../small-exporter-model.md) just after its traffic has fallen to a thirtieth (8 of 1,000 runs). | `known_issue_an_agents_next_flood` |
-| Behind a starved router, or in a delay after a stall, a flood of two seconds can be [missed](../small-exporter-model.md) (two known runs, and none of 2,000 new ones). It has not been traced. | `known_issue_two_seconds` |
-| An sFlow agent's burst can be [missed](../small-exporter-model.md) in its first second, or while its other traffic pulses (two known runs, and none of 2,000 new ones). | `known_issue_an_agents_burst` |
-| An sFlow agent that is paused again and again, but [nearly keeps up](../small-exporter-model.md), can leave a complete window over 15% off (3 of 2,000 runs). | `known_issue_an_agent_that_nearly_keeps_up` |
-| Behind a quiet sFlow agent whose uptime has whole seconds, a delay of half a second can leave a complete window wrong (one known run, and none of 2,000 new ones). | `known_issue_a_quiet_agents_hidden_delay` |
+| A blocked flood that changes, and is still hit in part, can [pass at 1.0 to 1.1 times its limit for 8 s or more](../the-rest-of-a-changed-flood.md) (one flood in two of six runs of the carrier or its half). A fix dropped innocent services, and was undone. | `known_issue_the_rest_of_a_flood` |
+| A flood of which a part imitates the service, and leaves 1.0 to 1.1 times the limit, [can pass for 7 to 26 s](../the-rest-of-a-changed-flood.md#real-packets) (1 of 360 new floods of real packets). That is the price of sparing a service at the protected load. | `matches/random_floods_are_stopped` with `IN_TIME=1 EXPORTER=softflowd SEED=1` |
+| A rule may [drop up to 15% of a service](../mimics-and-first-filters.md#cheap-matches) for the last tenth of a flood, though its target would stay under the limit (38 to 46 of 60 runs for a quiet QUIC server). | `known_issue_a_service_is_not_traded` |
 
 ## Storms and overload
 
 | what goes wrong, and when | test |
 | --- | --- |
-| Of 20,000 floods at once, [25 to 32% take over 3 s](../../docs/performance.md#this-version-against-070), and up to 4.8 s, on an idle machine. In 0.7.0 none did. No fix has been tried. | `floodwall bench --preset crowd --seed 1` |
-| With 10,000 victims under a budget of 3,000, on three saturated cores, [91 and 159 victims' filters lapsed](../blocks-that-never-arrive.md) at the router, and 140 were never blocked in one of those two runs. It has not been traced. | `edges/full_edge_stops_blocking_after_a_storm`, at that size |
+| Of 20,000 floods at once on one shard, [10 to 19% take over 3 s](../crowd-with-fine-rules.md), and up to 4.2 s. On the same machine 0.7.0 had up to 12%. | `floodwall bench --preset crowd --seed 1` |
+| With 10,000 victims under a budget of 3,000 at a BGP edge, on four busy cores, [the slowest victim takes 4.2 to 5.6 s](../storm-at-a-full-edge.md), and other customers' floods up to 5.6 s. | `edges/full_edge_stops_blocking_after_a_storm`, at that size |
 | Replicas that are held to half of their processor time [block up to 8 s after a flood begins](../../docs/performance.md#overload), and 11 s on a busy machine, once a carpet has begun. In [two of five runs](../cost-of-the-fixes.md#the-release), 1 and 10 of 204 floods took over 3 s. A short flood can then be missed, and a blocked one that changes can pass for over 3 s. | `known_issue_a_rationed_replica_judges` |
 | When the whole carrier and its simulated routers get only about 24 cores, blocks take up to 26 s, and [one run missed 161 floods](../whole-carrier.md#the-benchmarks-own-faults). Another [missed 383](../fingerprints.md). | `floodwall bench --preset carrier` |
 | In a storm on 50,000 IPv6 hosts, on a machine that was busy with other work, [another customer's flood went unblocked for 15 s](../final-check-0.6.0.md#the-final-runs), until the run ended, and others took up to 14 s. After 10 s, 6,321 victims had neither a filter nor an alert. A collector that cannot keep up with a surge there has also missed a flood of 2.7 s. [Neither happened on an idle machine](../dossiers.md#measurements). | [the checker's](../../checker/README.md) `storm-v6 --seed 60602` and `surges --seed 60101` |
@@ -46,13 +34,14 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | what goes wrong, and when | test |
 | --- | --- |
 | In about one disturbed mix in eleven, windows stay partial for longer than the disturbance, by up to 25 s where a clock step meets a delay. | `known_issue_windows_around_a_disturbance` |
+| After a flood ends behind pmacct's sFlow, windows can stay partial for about two minutes, and its rule ends as much later (4 of 6 runs on an overloaded machine, and 2 of 3 with 0.7.0). It has not been traced. | [the tutorial](../../docs/tutorial.md), in some runs |
+| A carpet behind a flow cache takes 3.0 to 3.9 s to block if its only collector stops for good in its first seconds. That is the price of [not judging a subnet on silence](host-floods-blocked-their-subnet.md). | none |
 | A window can be partial for an sFlow agent's stall though the agent is undisturbed then. It is rare, and its cause has not been traced. | `known_issue_a_steady_agents_window` |
 | In a new router's first seconds, a flood that needs both its share and an older router's is blocked up to 5.5 s after the new one began, if that one's clock is ahead by up to 5 s, unless both routers' `exports` are declared. That is 1.5 s after the two have stopped looking like copies, where the clock is 4 s ahead. | `detect/new_router_hides_floods`, `known_issue_a_shared_flood_is_blocked` |
 | A lasting flood is blocked up to 8 s late in 8 of 2,000 disturbed sFlow and IPFIX mixes, after a router stalls or its clock steps. The longest delays are behind an sFlow agent that does both. | `known_issue_a_lasting_flood_is_blocked`, `known_issue_a_flood_is_detected_in_time` |
 | A restarted controller can take [10 to 30 s to return](../final-check-0.7.0.md#long-runs) once there are thousands of attack records, and up to two minutes on an overloaded machine. | [the checker's](../../checker/README.md) `soak --seed 60601 --seconds 1800` |
 | An election [takes 12 s or more](../vetoes.md#slow-elections) when disks take a second to sync, and up to 16 s among five controllers with round trips of 400 ms. Blocks do not wait for it. | `known_issue_an_election` |
 | While one of three machines is drained and stopped, another that reboots [cannot prove that its disk is current](../changes-once.md#pledges-which-were-undone). Floods are still filtered, but changes and alerts wait for the drained machine. | `ops/rebooted_machine_never_rejoins` |
-| Over links of 10 Mbit/s, a reload of 400,000 rows once held up commits for about 20 s, and `reload` failed although the plan took effect. Blocks were not delayed. | `known_issue_a_large_reload` |
 | Behind pmacct's steady IPFIX, a flood can be blocked up to 2.3 s after the records that prove it, when a few scans have [no flow that has only just ended](../unknown-queues.md#two-reports-about-pmacct) (2 of 41 floods took over a second). | `known_issue_a_flood_is_blocked_at_once` |
 | At a worth of 20, a flood's first matches can leave its target at the limit for over 2 s, if its samples understate that ([1 of 240 floods](../matches-that-leak.md#the-rules-in-use)). | `known_issue_a_leak_whose_samples` |
 | Just after all collectors restart, a randomly sampled flood of several protocols can take over 3 s to stop ([155 of 7,000 at a worth of 20, and 5 of 6,000 at 100](../choosing-a-rule.md#the-faults-that-remained)). | `known_issue_a_randomly_sampled_mixed` |
@@ -65,16 +54,13 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | After faults, a window can be refused as unknown, omit a silent router while it is open, or stay partial. These are [rare and untraced](../more-failures.md#the-simulator). | simulator seeds 1000520296, 2000520070 and 1000521055 |
 | Behind a steady IPFIX cache that pauses for over 300 ms, a flood at 1.1 times its limit [can take 4.3 s](../../docs/internals/exporters.md#caution) to block, and one at 1.25 times 1.7 s. Such caution, against a step that no header has shown, falls on 20 of 150 seeded caches of all kinds. | `known_issue_a_steady_ipfix_caches` |
 | After an sFlow agent's stop whose backlog is lost, [slack and caution](../../docs/flow-export.md#slack) can delay a weak flood by more than the stop's length. After 3 s, 1.1 times a limit was 8.3 s overdue, and twice a limit was on time. | `known_issue_a_lasting_flood_after_a_stop` |
-| If every node restarts just after a collector was retired, [its counts of the unsaved minute are gone](retired-collector-takes-its-unsaved-counts.md) (2 of 2 runs). Its windows are refused, and the minute is partial. | `ops/retired_collector_takes_its_unsaved_counts` |
 | After a power cut everywhere, [commits wait](../../docs/failures.md#when-commits-wait) for a missing controller. After all of a shard's replicas restart, the windows of saved minutes are gone early. | none |
 | With several edges, usual traffic of over half a limit can [hold a rate limit](../../docs/internals/accounts.md#what-counts) until it is withdrawn. | `known_issue_usual_traffic_under_a_rate_limit` |
 | Under frequent faults, [few attack records have upper ends](few-records-had-upper-ends.md#what-remains) (37 of 3,063 in one soak). One restart of an nftables enforcer takes them from an open record, though the kernel kept its counters (3 of 3 runs). | `edges/enforcers_restart_takes_the_upper_ends` |
 | The carrier's load with flow caches has not been measured on this version. | none |
 | At a FlowSpec edge, a drop that leaves trusted sources out has all of its routes withdrawn at once when it ends or changes. In a router that installs 250 routes a second, a block that comes just afterwards [waits 130 ms for each such drop](../safe-routes.md#the-pace-of-cuts), or 10 s if 80 end together. | `known_issue_a_block_does_not_wait_for_the_withdrawals` |
-| Under faults, a rule can [end late](late-ends-in-four-seeds.md) (4 of about 2,200 seeds). It may wait for a silent router whose traffic began just after the flood, be held by a wider rule's drops at a silent router, or start its hold again at a handover. Rules in a wide row ended late in one of two runs, for reasons that have not been traced. | `known_issue_a_besieged`, `known_issue_a_rule_among_moved_rows`, and [the checker's](../../checker/README.md) `wide-row --seed 60602` |
+| Under faults, a rule can [end late](late-ends-in-four-seeds.md) (4 of about 2,200 seeds, and seed 920009, which has not been traced). It may wait for a silent router whose traffic began just after the flood, be held by a wider rule's drops at a silent router, or start its hold again at a handover. Rules in a wide row ended late in one of two runs, for reasons that have not been traced. | `known_issue_a_besieged`, `known_issue_a_rule_among_moved_rows`, and [the checker's](../../checker/README.md) `wide-row --seed 60602` |
 | An unrelated silent router [holds a total's rules](../../docs/more-limits.md#a-customers-total) for ten minutes. | `known_issue_a_silent_router_that_carried_none` |
 | A flow cache that carries none of a flood [holds its rule for one more timeout](usual-long-flows-hold-a-rule.md) if it has the target's usual traffic of the flood's kind in long flows (12 of 12 rules). Any flow cache does so to a total's rules. Meanwhile the rule shows no quiet seconds, and names a healthy collector as the reason. | `rules/usual_udp_in_a_cache_holds_a_rule` |
-| Once files from before a key rotation have been forced, as in a restore, `plan diff` always shows a change and [`plan go-live` is refused](go-live-refused-after-older-keys.md), so blocking that was turned off stays off (2 of 2 runs). | `ops/go_live_refused_after_older_key_numbers` |
-| If the customer file is mended for an upgrade from 0.4.0 with no change to its meaning, `plan alert-only` and `customer set` [fail on the old text](mend-not-taken-after-040.md) until a `reload` (2 of 2 runs). | `ops/mend_is_not_taken_after_an_upgrade_from_040` |
-| Under faults, an order can be [listed for seconds after its end](../final-check-0.7.0.md#the-second-check) (61 listings in one soak). | `regressions/soak/load.py --seed 70701 --seconds 1800 --faults rough` |
+| Under faults, an order could be [listed for seconds after its end](handover-put-off-every-order.md) (61 listings in one soak). Two causes are mended, and that soak has not been repeated. | `regressions/soak/load.py --seed 70701 --seconds 1800 --faults rough` |
 | While the collectors are down, their partial windows are refused for good once two replicas have restarted (8 of 8 windows, in every run). | none |
