@@ -505,7 +505,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 [A minute's marks](../minutes-marks.md) and [the shelf](../shelf.md) have the design.
 
-- [A retired collector takes its unsaved counts with it](retired-collector-takes-its-unsaved-counts.md)
+- [A retired collector took its unsaved counts with it](retired-collector-takes-its-unsaved-counts.md)
 - [A carved row's history had its neighbours' traffic](carved-rows-history-had-its-neighbours-traffic.md)
 - [Clocks that ran ahead saved later minutes as empty](clocks-ahead-save-empty-minutes.md)
 - [Clocks that were set back made the newest second a 503](clocks-set-back-blank-the-dashboard.md)
@@ -592,8 +592,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A backup from an abandoned history split the controllers](backup-from-an-abandoned-history.md)
 - [A restore that loses nothing hides a customer's own minutes](key-renewal-hides-history.md)
 - [After some restores, a token still shows a namesake's traffic](namesake-still-shown-after-a-restore.md)
-- [A mended customer file is not taken after an upgrade from 0.4.0](mend-not-taken-after-040.md)
-- [`plan go-live` is refused after files from before a key rotation are forced](go-live-refused-after-older-keys.md)
+- [A mended customer file was not taken after an upgrade from 0.4.0](mend-not-taken-after-040.md)
+- [`plan go-live` was refused after files from before a key rotation were forced](go-live-refused-after-older-keys.md)
 - [After going back to 0.3.0, history read as complete zeros](going-back-shows-zeros.md)
 - [Nodes ignored a restored cluster's rules and plans](nodes-ignore-a-restored-cluster.md)
 - [Nothing guarded what a released version's log does when it is replayed](nothing-guarded-the-replay-of-old-logs.md)
