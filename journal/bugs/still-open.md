@@ -9,6 +9,9 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | A blocked flood that changes, and is still hit in part, can [pass at 1.0 to 1.1 times its limit for 8 s or more](../the-rest-of-a-changed-flood.md) (one flood in two of six runs of the carrier or its half). A fix dropped innocent services, and was undone. | `known_issue_the_rest_of_a_flood` |
 | A flood of which a part imitates the service, and leaves 1.0 to 1.1 times the limit, [can pass for 7 to 26 s](../the-rest-of-a-changed-flood.md#real-packets) (1 of 360 new floods of real packets). That is the price of sparing a service at the protected load. | `matches/random_floods_are_stopped` with `IN_TIME=1 EXPORTER=softflowd SEED=1` |
 | A rule may [drop up to 15% of a service](../mimics-and-first-filters.md#cheap-matches) for the last tenth of a flood, though its target would stay under the limit (38 to 46 of 60 runs for a quiet QUIC server). | `known_issue_a_service_is_not_traded` |
+| If an sFlow agent's uptime stands still in a stall that meets another stall or a delay, [0.75 times a limit is blocked](../frozen-uptime.md) in 18 of 16,000 runs. | `known_issue_an_uptime_that_stands_still` |
+| Behind an sFlow agent in two delays at once, one of them near 3 s, a flood of two seconds can be [missed](../frozen-uptime.md) (2 of 6,000 runs, one of them because of the fix for frozen uptimes). | `known_issue_two_seconds_are_blocked_in_two_delays` |
+| If undeclared copies become two routers with the same 17 to 40 senders, they [still count once](shared-scan-made-copies-add-up.md), in partial windows. A flood at 1.8 times the limit was then not blocked in 41 s. That is the price of keeping a filtered copy linked. | none |
 
 ## Storms and overload
 
@@ -28,6 +31,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | Collectors with half the processor time that they need block a rare flood [after up to 3.9 s](../rations.md#collectors) (2 floods in 15 runs). In a surge, a collector with about half a core [took up to 8 s](../surges.md). | `known_issue_between_holes` |
 | A few windows [stay partial after a surge](../dossiers.md#measurements), with "deltas are missing", even on an idle machine. On a busy one, [storms](../final-check-0.6.0.md#the-final-runs) have made collectors give up 25 windows' counts, delayed detection past a second, and caused 503s. | [the checker's](../../checker/README.md) `surges --seed 60101`, and `storm-v4`, `thousand-floods` and `chance` with `--seed 60602` |
 | On a machine with several times as much work as cores, [blocks, listings and ends come late](../final-check-0.7.0.md), and windows are partial or refused. A storm there left 1,692 of 50,000 IPv4 victims unfiltered after 25 s, and odd routers delayed other floods past 3 s. | [the checker's](../../checker/README.md) scenarios with `--seed 60602`, and `stress/odd_routers_stall_a_shard`, on such a machine |
+| An upgrade on badly starved machines can [lose records](../upgrades-at-one-moment.md), in a partial minute, and take 5.2 s to block (9 to 30% of the records in 5 of 20 runs). None has been measured at a fifth of the carrier. | `regressions/soak/upgrades.py`, on such machines |
 
 ## Late or refused answers
 
