@@ -10,6 +10,8 @@
 
 **Not chosen.** A retirement could wait until the collector's last minute is saved. That adds over a minute to the reload, and with dual export the collector is busy until its last second, so the minute of the retirement itself would still be lost. Writing every unsaved window to disk would cost each replica that work all day.
 
+**Cost.** An independent check cut the other collector of a dual export off for the 15 s around the retirement, and then restarted all replicas. The minute had 11,949 of 12,000 records, or 11,659 if the retired copy was lossy, where it had all of them before this fix. It is partial either way. The likely cause is that a stored partial window takes no more parcels.
+
 **What remains.** The collector's last second or two are lost if it is stopped before it has closed them, as with any collector that stops for good, and those windows are partial. A restore that begins a new lineage drops what was kept.
 
 **Tests.** `retirements.rs` in the collector's tests has separate routers, dual export, a lost disk and an old disk. The script is `ops/retired_collector_takes_its_unsaved_counts`.
