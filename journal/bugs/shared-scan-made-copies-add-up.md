@@ -36,3 +36,5 @@ The tests are those on turns, tables and filters in `replays.rs`.
 An sFlow agent that follows another router through one list of senders, 300 ms later, sends the very bytes of a copy that is 300 ms late. `a_router_that_follows_another_through_one_list_sends_what_a_copy_does_and_adds_up_only_if_declared` compares them. They count once, since the other side would block a copy at 0.75 times its limit.
 
 Copies whose senders have taken turns from the start add up for as long as they do. They send the bytes of two routers that carry those senders, whose flood is owed a block. `a_copy_with_another_address_and_format_and_no_times_equals_a_second_router_with_the_same_senders` compares them.
+
+Keeping a filtered copy linked has a price, which an independent check found. Copies that were filtered, or whose replicas restarted, may become two routers with the same 17 or 40 senders. They then still count once, in partial windows, and 1.8 times the limit was not blocked in 41 s. Without that change it was blocked in 2 s. That holds even where three records in eight are at one router only, which could tell the two apart, since `keep_moot` forgets that evidence whenever most records are common. The change stays, since a filtering replicator is likelier than copies that turn into routers. No fix has been tried.

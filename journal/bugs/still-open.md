@@ -6,7 +6,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 
 | what goes wrong, and when | test |
 | --- | --- |
-| A blocked flood that changes, and is still hit in part, can [pass at 1.0 to 1.1 times its limit for 8 s or more](../the-rest-of-a-changed-flood.md) (one flood in two of six runs of the carrier or its half). A fix dropped innocent services, and was undone. | `known_issue_the_rest_of_a_flood` |
+| A blocked flood that changes, and is still hit in part, can [pass at 1.0 to 1.1 times its limit for 8 s or more](../the-rest-of-a-changed-flood.md) (one flood in two of six runs of the carrier or its half, and one of 800 floods of real packets). A fix dropped innocent services, and was undone. | `known_issue_the_rest_of_a_flood`, `known_issue_a_flood_whose_new_vector` |
 | A flood of which a part imitates the service, and leaves 1.0 to 1.1 times the limit, [can pass for 7 to 26 s](../the-rest-of-a-changed-flood.md#real-packets) (1 of 360 new floods of real packets). That is the price of sparing a service at the protected load. | `matches/random_floods_are_stopped` with `IN_TIME=1 EXPORTER=softflowd SEED=1` |
 | A rule may [drop up to 15% of a service](../mimics-and-first-filters.md#cheap-matches) for the last tenth of a flood, though its target would stay under the limit (38 to 46 of 60 runs for a quiet QUIC server). | `known_issue_a_service_is_not_traded` |
 | If an sFlow agent's uptime stands still in a stall that meets another stall or a delay, [0.75 times a limit is blocked](../frozen-uptime.md) in 18 of 16,000 runs. | `known_issue_an_uptime_that_stands_still` |
@@ -47,7 +47,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | An election [takes 12 s or more](../vetoes.md#slow-elections) when disks take a second to sync, and up to 16 s among five controllers with round trips of 400 ms. Blocks do not wait for it. | `known_issue_an_election` |
 | While one of three machines is drained and stopped, another that reboots [cannot prove that its disk is current](../changes-once.md#pledges-which-were-undone). Floods are still filtered, but changes and alerts wait for the drained machine. | `ops/rebooted_machine_never_rejoins` |
 | Behind pmacct's steady IPFIX, a flood can be blocked up to 2.3 s after the records that prove it, when a few scans have [no flow that has only just ended](../unknown-queues.md#two-reports-about-pmacct) (2 of 41 floods took over a second). | `known_issue_a_flood_is_blocked_at_once` |
-| At a worth of 20, a flood's first matches can leave its target at the limit for over 2 s, if its samples understate that ([1 of 240 floods](../matches-that-leak.md#the-rules-in-use)). | `known_issue_a_leak_whose_samples` |
+| At a worth of 20, a flood's first matches can leave its target at the limit for over 2 s, if its samples understate that ([1 of 240 floods](../matches-that-leak.md#the-rules-in-use)). | `a_leak_whose_samples_understate_it`, which holds it to 3 s |
 | Just after all collectors restart, a randomly sampled flood of several protocols can take over 3 s to stop ([155 of 7,000 at a worth of 20, and 5 of 6,000 at 100](../choosing-a-rule.md#the-faults-that-remained)). | `known_issue_a_randomly_sampled_mixed` |
 | With dual export, a subnet's rule can [start its hold again](../final-seeds-0.6.0.md#a-subnets-rule-outlasts-a-cut) at a handover, and so end late, while a blocked host inside it is still flooded. | `history/handover_restarts_subnets_count` |
 | While one of five controllers is down, another that restarts on a copy of its disk from before a shard was added [refuses saved minutes for about 6 s](../final-seeds-0.6.0.md#a-controller-on-an-old-disk-refuses-a-saved-minute). | `known_issue_a_controller_on_an_old_disk` |
