@@ -1,0 +1,52 @@
+//! A collector's core with no socket, disk or cluster, for measuring it.
+
+use floodwall_model::{Filter, Instant, NodeName, Plans, Time};
+use floodwall_node::Frame;
+use floodwall_wire::Message;
+use floodwall_wire::alarm::Watch;
+
+use crate::Received;
+use crate::collector::{Collector, Learned};
+use crate::intake::Moment;
+
+/// Its instants are true time, in microseconds.
+pub struct Offline(Collector);
+
+fn moment(time: Time) -> Moment {
+    Moment { instant: Instant(time.0 * 1000), time }
+}
+
+impl Offline {
+    pub fn new(plans: Plans, since: Time) -> Self {
+        Self(Collector::new(plans, Learned::default(), 1, moment(since)))
+    }
+
+    pub fn handle_watch(&mut self, replica: &NodeName, watch: &Watch) {
+        self.0.forwarder().handle_watch(replica, watch);
+    }
+
+    /// A replica says that no source has a copy.
+    pub fn handle_ack(&mut self, replica: &NodeName) {
+        self.0.handle_shared(replica, &[]);
+    }
+
+    pub fn set_filters(&mut self, version: u64, filters: &[Filter]) {
+        self.0.forwarder().set_filters(version, filters.iter());
+        self.0.set_targets(filters.iter().map(|filter| (filter.target, filter.answered().as_matched())));
+    }
+
+    /// Reads some datagrams and ends a tick. Returns the bytes of its alarms, and of its deltas.
+    pub fn tick<'a>(&mut self, now: Time, datagrams: impl Iterator<Item = Received<'a>>) -> [usize; 2] {
+        let (collector, now) = (&mut self.0, moment(now));
+        collector.handle_clock(now);
+        datagrams.for_each(|datagram| _ = collector.handle_datagram(datagram));
+        collector.handle_empty(now.instant..now.instant, 0);
+        collector.handle_tick();
+        collector.count();
+        let size = |message| Frame::new(&message).0.len();
+        [
+            std::iter::from_fn(|| collector.poll_alarm()).map(|it| size(Message::Alarm(it.1))).sum(),
+            std::iter::from_fn(|| collector.poll_delta()).map(|it| size(Message::Delta(it.1.into()))).sum(),
+        ]
+    }
+}
