@@ -18,6 +18,7 @@ mod lags;
 mod latest;
 mod lengths;
 mod numbering;
+mod outlet;
 mod pace;
 mod placer;
 mod ports;
@@ -42,6 +43,7 @@ mod twins;
 mod usual;
 mod windows;
 
-pub use exporters::{Exporters, Flows, Refusal, Roster, Sending};
+pub use exporters::{Exporters, Refusal, Roster};
 pub use floodwall_model::routers::{Router, Settings};
+pub use outlet::{Batch, Flows, Place, Sending, StreamSlot};
 pub use windows::Verdict;

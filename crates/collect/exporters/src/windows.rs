@@ -7,9 +7,7 @@ use std::ops::Range;
 use floodwall_model::{Epoch, FURTHEST_AHEAD_MS, Time};
 use floodwall_wire::gap::Gap;
 
-use crate::Flows;
 use crate::gaps::{Lack, Reason};
-use crate::lengths::FlowEnds;
 use crate::span::{Ms, SECOND, Span};
 
 /// No window closes sooner after its end: an exporter not yet heard from may be a second behind.
@@ -258,6 +256,18 @@ impl Windows {
         None
     }
 
+    /// Whether traffic from this moment on is past all that was passed on before true time stepped back.
+    #[inline]
+    pub(crate) fn takes_evidence_from(&self, start: Time) -> bool {
+        start > self.filled_through
+    }
+
+    /// Takes note of a record's time. Returns whether it is late for a window that closed as complete.
+    #[inline]
+    pub(crate) fn count_into(&mut self, start: Time, end: Time) -> bool {
+        start.0 < self.next * SECOND && self.reopen(start, end)
+    }
+
     /// Has the closed windows in a stretch of true time announced again. Returns whether any was complete.
     #[cold]
     fn reopen(&mut self, start: Time, end: Time) -> bool {
@@ -268,39 +278,5 @@ impl Windows {
             breached |= self.closed[(epoch - oldest) as usize].lacking == 0;
         }
         breached
-    }
-}
-
-/// What a collector's exporters share one bound on.
-#[derive(Default)]
-pub(crate) struct Memory {
-    held_records: usize,
-    held_bytes: usize,
-    flow_ends: FlowEnds,
-}
-
-/// Where records go, with the collector's counts of what is being held back.
-pub(crate) struct Outlet<'a, F> {
-    pub(crate) windows: &'a mut Windows,
-    pub(crate) held_records: &'a mut usize,
-    pub(crate) held_bytes: &'a mut usize,
-    pub(crate) flow_ends: &'a mut FlowEnds,
-    pub(crate) count: &'a mut F,
-}
-
-impl<'a, F: FnMut(&Flows<'_>)> Outlet<'a, F> {
-    pub(crate) fn new(windows: &'a mut Windows, memory: &'a mut Memory, count: &'a mut F) -> Self {
-        let Memory { held_records, held_bytes, flow_ends } = memory;
-        Self { windows, held_records, held_bytes, flow_ends, count }
-    }
-
-    /// Returns whether the record is late for a window that closed as complete.
-    #[inline(always)]
-    pub(crate) fn emit(&mut self, flows: &Flows<'_>) -> bool {
-        (self.count)(&Flows {
-            is_evidence: flows.is_evidence & (flows.start > self.windows.filled_through),
-            ..*flows
-        });
-        flows.start.0 < self.windows.next * SECOND && self.windows.reopen(flows.start, flows.end)
     }
 }

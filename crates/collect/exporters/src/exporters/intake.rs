@@ -7,15 +7,15 @@ use floodwall_flow::{Header, StreamId};
 use floodwall_model::Instant;
 use floodwall_wire::tally::{Loss, StreamKey, Tally};
 
-use super::{Exporters, Flows, MAX_EXPORTERS, MAX_STREAMS, Refusal, TEMPLATES_LAST, ms};
+use super::{Exporters, MAX_EXPORTERS, MAX_STREAMS, Refusal, TEMPLATES_LAST, ms};
 use crate::duplicates::Seen;
 use crate::exporter::{Exporter, settings_of};
 use crate::gaps::Reason;
+use crate::outlet::{Batch, Outlet};
 use crate::senders::Identity;
 use crate::span::{Ms, SECOND, Span};
 use crate::stream::WARM_UP;
 use crate::succession::Move;
-use crate::windows::Outlet;
 
 /// A stream that is heard this long after another began to carry on its numbers is a different router's.
 const STRAGGLING: Ms = SECOND;
@@ -27,7 +27,7 @@ impl Exporters {
         source: SocketAddr,
         payload: &[u8],
         arrived: Instant,
-        count: &mut impl FnMut(&Flows<'_>),
+        count: &mut dyn FnMut(&Batch<'_>),
     ) -> Result<(), Refusal> {
         let (address, arrived) = (source.ip().to_canonical(), ms(arrived));
         self.socket.observe(arrived, 0, 0);
@@ -82,7 +82,7 @@ impl Exporters {
             datagram.misfits.clear();
             datagram.skips = Default::default();
         }
-        let mut outlet = Outlet::new(&mut self.windows, &mut self.memory, count);
+        let mut outlet = Outlet { windows: &mut self.windows, memory: &mut self.memory, count };
         if !is_open {
             exporter.open_stream(datagram, arrived, &mut outlet);
         }

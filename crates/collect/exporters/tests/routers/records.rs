@@ -1,6 +1,6 @@
 use std::num::NonZeroU32;
 
-use floodwall_exporters::{Flows, Refusal};
+use floodwall_exporters::Refusal;
 use floodwall_flow::Format;
 use proptest::prelude::*;
 
@@ -122,7 +122,7 @@ fn strangers_junk_and_one_exporter_too_many_are_refused() {
     let mut rig = Rig::new([]);
     let good = encode(Format::NetflowV5, &Head::default(), &[]);
     let mut send = |source: &str, payload: &[u8]| {
-        rig.exporters.handle_datagram(source.parse().unwrap(), payload, instant(500), &mut |_: &Flows<'_>| ())
+        rig.exporters.handle_datagram(source.parse().unwrap(), payload, instant(500), &mut |_| ())
     };
     assert_eq!(send("192.0.2.1:1", &good), Err(Refusal::NotAllowed));
     assert_eq!(send("127.9.9.9:1", b"hello"), Err(Refusal::Undecodable));

@@ -1,4 +1,4 @@
-//! Hands the records of one datagram to the count.
+//! Gives the records of one datagram their places.
 //!
 //! None is left out for doubt about its time. A doubted record is counted near where it seems to belong, in windows
 //! that will be partial, and is no evidence of a flood.
@@ -7,6 +7,7 @@ use floodwall_flow::{Datagram, Record};
 use floodwall_model::{Slack, Time};
 
 use super::{Context, WARM_UP};
+use crate::Place;
 use crate::clock::{Doubt, STEADY, Slacks, Slews};
 use crate::gaps::{Marks, Reason};
 use crate::header_rate::Change;
@@ -14,11 +15,9 @@ use crate::lags::LONGEST_LAG;
 use crate::lengths::LARGE;
 use crate::placer::{GRAIN, Placed, Placer};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
-use crate::{Flows, Sending};
 
-pub(super) struct Batch<'a> {
+pub(super) struct Placing<'a> {
     pub(super) datagram: &'a Datagram,
-    pub(super) sending: Sending,
     pub(super) placer: &'a Placer,
     pub(super) slews: &'a Slews,
     pub(super) rate_change: Option<Change>,
@@ -67,34 +66,11 @@ fn split(record: &Record, packets: u64) -> [Record; 2] {
     [Record { packets, bytes, ..*record }, rest]
 }
 
-/// Counts flows of which only some `packets` are evidence. Returns how many were late.
-#[cold]
-fn discount<F: FnMut(&Flows<'_>)>(
-    flows: &Flows<'_>,
-    packets: impl Fn(u64) -> u64,
-    cx: &mut Context<'_, '_, F>,
-) -> u64 {
-    let (mut first, mut late) = (flows.first, 0);
-    for record in flows.records {
-        let [proved, rest] = split(record, packets(record.packets).min(record.packets));
-        late += u64::from(cx.outlet.emit(&Flows {
-            first: std::mem::take(&mut first),
-            records: &[proved],
-            ..*flows
-        }));
-        if rest.packets > 0 || rest.bytes > 0 {
-            cx.outlet.emit(&Flows { first, records: &[rest], is_evidence: false, is_rest: true, ..*flows });
-        }
-    }
-    late
-}
-
-impl Batch<'_> {
+impl Placing<'_> {
     /// Records with the same times have the same place.
     #[inline(always)]
-    pub(super) fn emit<F: FnMut(&Flows<'_>)>(mut self, cx: &mut Context<'_, '_, F>) -> Extent {
-        let (datagram, sending, placer, shift) =
-            (self.datagram, self.sending, self.placer, cx.outlet.windows.shift());
+    pub(super) fn place(mut self, cx: &mut Context<'_, '_>) -> Extent {
+        let (datagram, placer, shift) = (self.datagram, self.placer, cx.outlet.windows.shift());
         let mut extent = Extent {
             oldest: Span::at(placer.sent.to),
             latest_end: LONG_AGO,
@@ -110,36 +86,24 @@ impl Batch<'_> {
                 && a.sampling_rate == b.sampling_rate
                 && (a.is_suspect, a.lacks) == (b.is_suspect, b.lacks)
         };
-        let (stream, sending, is_usual, mut counted) =
-            (&datagram.header.stream, &sending, !may_have_changed && self.rate_change.is_none(), 0);
+        let (is_usual, mut counted) = (!may_have_changed && self.rate_change.is_none(), 0);
         for records in datagram.records.chunk_by(are_alike) {
-            let (record, first) = (&records[0], counted == 0);
-            let Some(rate) = record.sampling_rate else { continue };
+            let record = &records[0];
+            let Some(rate) = record.sampling_rate.map(u32::from) else { continue };
             let (is_evidence, count) = (!record.is_suspect, records.len() as u64);
-            let flows = |span: Span| {
+            let place = |span: Span| {
                 let (start, end) = (Time(span.from + shift), Time(span.to + shift));
-                Flows {
-                    stream,
-                    sending,
-                    first,
-                    records,
-                    start,
-                    end,
-                    slack: Slack::NONE,
-                    rate: rate.get(),
-                    is_evidence,
-                    is_rest: false,
-                }
+                Place { start, end, slack: Slack::NONE, rate, is_evidence, is_rest: false }
             };
             counted += count;
             let usual = placer.place_usual(record.times).filter(|_| is_usual && record.lacks.is_none());
             if let Some(span) = usual.map(|span| self.slews.undo(span)) {
-                let mut flows = flows(span);
-                self.add_doubt(&mut flows, span, packets(records), doubt);
-                extent.late += count * u64::from(cx.outlet.emit(&flows));
+                let mut place = place(span);
+                self.add_doubt(&mut place, span, packets(records), doubt);
+                extent.late += count * u64::from(cx.outlet.add(&datagram.records, records, place));
                 extent.add(span);
             } else {
-                self.emit_unusual(flows(Span::at(0)), may_have_changed, &mut extent, cx);
+                self.place_unusual(records, place(Span::at(0)), may_have_changed, &mut extent, cx);
             }
         }
         cx.counters.records += counted;
@@ -149,36 +113,36 @@ impl Batch<'_> {
 
     /// Adds the slack that a step back may call for.
     #[inline(always)]
-    fn add_doubt(&mut self, flows: &mut Flows<'_>, stamped: Span, packets: f32, doubt: Doubt) {
-        if flows.is_evidence {
+    fn add_doubt(&mut self, place: &mut Place, stamped: Span, packets: f32, doubt: Doubt) {
+        if place.is_evidence {
             let (own, [more, most]) =
-                (Ms::from(flows.slack.late_ms), self.slacks.slack(stamped, packets, doubt));
+                (Ms::from(place.slack.late_ms), self.slacks.slack(stamped, packets, doubt));
             // The slack of whole seconds leaves room for a step of a third of the span that holds the flow.
             let has_room =
                 |more: Ms| own > 0 && more.max(SECOND) <= (stamped.to - stamped.from + SECOND) / 3 + GRAIN;
             let late = own + if has_room(more) { 0 } else { more };
-            (flows.slack.late_ms, flows.is_evidence) =
+            (place.slack.late_ms, place.is_evidence) =
                 u16::try_from(late).map_or((0, false), |late| (late, true));
             if most > more && !has_room(most) {
-                flows.slack = flows.slack.with_caution([0, own + most - late]);
+                place.slack = place.slack.with_caution([0, own + most - late]);
             }
             if let Some(caution) = self.placer.main.caution(stamped, self.placer.arrived) {
-                flows.slack = flows.slack.with_caution([0, caution - flows.slack.cautious().ms()]);
+                place.slack = place.slack.with_caution([0, caution - place.slack.cautious().ms()]);
             }
         }
     }
 
     /// Gives their times to flows that have none of their own, or whose clock or sampling rate is in doubt.
     #[inline(never)]
-    fn emit_unusual<F: FnMut(&Flows<'_>)>(
+    fn place_unusual(
         &mut self,
-        mut flows: Flows<'_>,
+        records: &[Record],
+        mut place: Place,
         may_have_changed: bool,
         extent: &mut Extent,
-        cx: &mut Context<'_, '_, F>,
+        cx: &mut Context<'_, '_>,
     ) {
-        let (record, count, shift) =
-            (&flows.records[0], flows.records.len() as u64, cx.outlet.windows.shift());
+        let (record, count, shift) = (&records[0], records.len() as u64, cx.outlet.windows.shift());
         let mut placed = self.placer.place(record.times);
         let length = placed.span.to - placed.span.from;
         let is_unbounded = record.lacks.is_some() && length == 0;
@@ -193,17 +157,17 @@ impl Batch<'_> {
             placed.span = self.slews.undo(placed.span);
         }
         let stamped = placed.span;
-        (flows.slack, flows.is_evidence) =
-            (placed.slack.unwrap_or_default(), flows.is_evidence && placed.slack.is_some());
-        if flows.slack != Slack::NONE {
-            let (early, late) = (Ms::from(flows.slack.early_ms), Ms::from(flows.slack.late_ms));
-            flows.is_evidence &= stamped.to - early + STEADY > placed.fence.through;
+        (place.slack, place.is_evidence) =
+            (placed.slack.unwrap_or_default(), place.is_evidence && placed.slack.is_some());
+        if place.slack != Slack::NONE {
+            let (early, late) = (Ms::from(place.slack.early_ms), Ms::from(place.slack.late_ms));
+            place.is_evidence &= stamped.to - early + STEADY > placed.fence.through;
             extent.blur(Span { from: stamped.from - early, to: stamped.to + late }, early + late + GRAIN);
         }
         let sooner = placed.sooner.min(stamped.from - placed.fence.through - 1).max(0);
         placed.span = Span { from: stamped.from - sooner, to: stamped.to - sooner };
         if let Some(Slack { early_ms, late_ms, caution_ms }) = placed.slack {
-            flows.slack = Slack {
+            place.slack = Slack {
                 early_ms: early_ms - sooner as u16,
                 late_ms: late_ms.saturating_add(sooner as u16),
                 caution_ms,
@@ -215,36 +179,37 @@ impl Batch<'_> {
             .and_then(|rate| cx.rate_changes.lowest(rate, placed.span.from))
         {
             self.marks.add(Reason::RateChange, placed.span, 1.0);
-            flows.rate = lowest.get();
+            place.rate = lowest.get();
         }
         if let Some(change) = self.rate_change.filter(|change| stamped.from < change.at) {
-            placed.proved *= (f64::from(change.old.get()) / f64::from(flows.rate)).min(1.0);
+            placed.proved *= (f64::from(change.old.get()) / f64::from(place.rate)).min(1.0);
             // A router that sends within a second is believed.
             if change.at - stamped.from > SECOND {
                 self.marks.add(Reason::RateChange, stamped, 1.0);
             }
         }
-        (flows.start, flows.end) = (Time(placed.span.from + shift), Time(placed.span.to + shift));
+        (place.start, place.end) = (Time(placed.span.from + shift), Time(placed.span.to + shift));
         let beyond = (stamped.to - placed.fence.through) as f32 / (stamped.to - stamped.from + 1) as f32;
         if beyond > 0.0 && !placed.is_astray {
-            let packets = packets(flows.records) * beyond.min(1.0);
-            self.add_doubt(&mut flows, stamped, packets, self.placer.doubt());
+            let packets = packets(records) * beyond.min(1.0);
+            self.add_doubt(&mut place, stamped, packets, self.placer.doubt());
         }
         let is_fenced = placed.span.from <= placed.fence.through || placed.is_astray;
         cx.counters.untimed_records += count * u64::from(placed.is_untimed || is_fenced);
         if is_fenced {
-            extent.late += self.divide(&flows, &placed, cx);
+            extent.late += self.divide(records, place, &placed, cx);
             extent.latest_end = extent.latest_end.max(stamped.to);
-        } else if flows.is_evidence && is_unbounded {
+        } else if place.is_evidence && is_unbounded {
             // Only its last packet has a time.
-            extent.late += discount(&flows, |_| 1, cx);
+            extent.late += self.discount(records, place, |_| 1, cx);
             extent.add(stamped);
-            extent.any_unbounded |= flows.records.iter().any(|record| record.packets >= LARGE);
-        } else if flows.is_evidence && placed.proved < 1.0 {
-            extent.late += discount(&flows, |all| (all as f64 * placed.proved).round() as u64, cx);
+            extent.any_unbounded |= records.iter().any(|record| record.packets >= LARGE);
+        } else if place.is_evidence && placed.proved < 1.0 {
+            extent.late +=
+                self.discount(records, place, |all| (all as f64 * placed.proved).round() as u64, cx);
             extent.add(stamped);
         } else {
-            extent.late += count * u64::from(cx.outlet.emit(&flows));
+            extent.late += count * u64::from(cx.outlet.add(&self.datagram.records, records, place));
             extent.add(stamped);
         }
     }
@@ -252,14 +217,9 @@ impl Batch<'_> {
     /// Counts flows that reach behind the fence. The part beyond it is evidence, at the least rate that the flow can
     /// have had. Returns how many were late.
     #[cold]
-    fn divide<F: FnMut(&Flows<'_>)>(
-        &mut self,
-        flows: &Flows<'_>,
-        placed: &Placed,
-        cx: &mut Context<'_, '_, F>,
-    ) -> u64 {
+    fn divide(&mut self, records: &[Record], place: Place, placed: &Placed, cx: &mut Context<'_, '_>) -> u64 {
         let &Placed { span, fence, is_astray, .. } = placed;
-        let beyond = if is_astray || !flows.is_evidence { 0 } else { (span.to - fence.through).max(0) };
+        let beyond = if is_astray || !place.is_evidence { 0 } else { (span.to - fence.through).max(0) };
         let part = placed.proved * beyond as f64 / (span.to - span.from + 1 + fence.shortened) as f64;
         // Steps may have made the flow older than any that windows wait for, and headers show only their sum.
         let earliest = fence.earliest.max(cx.outlet.windows.next().from);
@@ -276,27 +236,44 @@ impl Batch<'_> {
             self.steps.add(Reason::ClockStep, Span::between(from, to.min(fence.through)), 1.0);
         }
         let shift = cx.outlet.windows.shift();
-        let doubted =
-            Flows { start: Time(from + shift), end: Time(to + shift), is_evidence: false, ..*flows };
-        let (mut first, mut late) = (flows.first, 0);
-        for record in flows.records {
+        let doubted = Place { start: Time(from + shift), end: Time(to + shift), is_evidence: false, ..place };
+        let (all, mut late) = (&self.datagram.records, 0);
+        for record in records {
             let due = record.packets as f64 * part;
             let packets = (due as u64).min(record.packets);
-            let mut rest = Flows { records: std::slice::from_ref(record), ..doubted };
-            let [proved, remainder] = split(record, packets);
-            if packets > 0 {
+            late += u64::from(if packets > 0 {
+                let [proved, rest] = split(record, packets);
                 // The cut lies at a whole packet, so that both parts keep the flow's rate.
                 let cut = fence.through + (beyond as f64 * (1.0 - packets as f64 / due)).round() as Ms;
-                let (start, records) = (Time(cut + 1 + shift), &[proved]);
-                cx.outlet.emit(&Flows { first: std::mem::take(&mut first), records, start, ..*flows });
-                rest = Flows {
-                    records: std::slice::from_ref(&remainder),
-                    is_rest: true,
-                    end: Time(cut.max(from) + shift),
-                    ..doubted
-                };
+                cx.outlet.add(all, &[proved], Place { start: Time(cut + 1 + shift), ..place });
+                cx.outlet.add(
+                    all,
+                    &[rest],
+                    Place { is_rest: true, end: Time(cut.max(from) + shift), ..doubted },
+                )
+            } else {
+                cx.outlet.add(all, std::slice::from_ref(record), doubted)
+            });
+        }
+        late
+    }
+
+    /// Counts flows of which only some `packets` are evidence. Returns how many were late.
+    #[cold]
+    fn discount(
+        &self,
+        records: &[Record],
+        place: Place,
+        packets: impl Fn(u64) -> u64,
+        cx: &mut Context<'_, '_>,
+    ) -> u64 {
+        let (all, mut late) = (&self.datagram.records, 0);
+        for record in records {
+            let [proved, rest] = split(record, packets(record.packets).min(record.packets));
+            late += u64::from(cx.outlet.add(all, &[proved], place));
+            if rest.packets > 0 || rest.bytes > 0 {
+                cx.outlet.add(all, &[rest], Place { is_evidence: false, is_rest: true, ..place });
             }
-            late += u64::from(cx.outlet.emit(&Flows { first: std::mem::take(&mut first), ..rest }));
         }
         late
     }
