@@ -1,6 +1,7 @@
 //! `floodwall bench`: plays a load at a cluster, checks its answers, and prints times and costs.
 
 use std::io::{Write, stdout};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -19,7 +20,7 @@ const FAULT_FLOODS: (u32, u32) = (10, 200);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// How many collectors [default: three to twenty routers]
+    /// How many collectors [default: the scenario's, or three to twenty routers]
     #[arg(long, value_name = "N")]
     collectors: Option<u32>,
     /// How many shards [default: the scenario's, or enough for the traffic]
@@ -62,6 +63,9 @@ pub(crate) struct Args {
     /// Measure the cluster that is running from this folder, with the scenario's customer file
     #[arg(long, value_name = "DIR", conflicts_with_all = ["collectors", "shards", "enforcers", "kill", "pause", "hold_aggregators", "hold_collectors", "binary", "keep"])]
     attach: Option<PathBuf>,
+    /// Report drops to enforcers A up to B only, and list only their filters. The process that has the first watches the cluster
+    #[arg(long, value_name = "A..B", value_parser = load::parse_range, requires_all = ["attach", "only"], help_heading = "Several machines")]
+    edges: Option<Range<usize>>,
     /// Play nothing: join the files that `--save` wrote on each machine, and judge them
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["attach", "Load", "Part"])]
     judge: Vec<PathBuf>,
@@ -103,7 +107,7 @@ fn record(args: Args) -> Result<(Arc<World>, Recording)> {
     let interrupted = &*load::interruption()?;
 
     let mut cluster = None;
-    let api = if let Some(dir) = &args.attach {
+    let mut api = if let Some(dir) = &args.attach {
         load::attach(dir, &args.part)?
     } else {
         let fitting = Sizes::fitting(&world);
@@ -129,6 +133,7 @@ fn record(args: Args) -> Result<(Arc<World>, Recording)> {
         eprintln!("The cluster serves {} prefixes after {took:.1} s.", world.customers().rows().len());
         api
     };
+    api.allow_for(world.customers().rows().len());
     eprintln!("Playing {} floods over {} s.", world.floods().len(), world.scenario().seconds);
     let (start, collectors) = (args.part.start(), args.part.collectors());
     let run = BenchRun {
@@ -136,6 +141,7 @@ fn record(args: Args) -> Result<(Arc<World>, Recording)> {
         world: &world,
         start,
         collectors,
+        edges: args.edges.unwrap_or(0..usize::MAX),
         from: args.part.from,
         dashboards,
         faults,

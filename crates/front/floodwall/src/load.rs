@@ -35,6 +35,9 @@ enum Preset {
     Storm,
     /// 20,000 victims of 200 records a second each on one shard, and 150 other floods, for 45 s
     Crowd,
+    /// 2,000 routers and 20 to 60 million records a second, with 500,000 rows that change and a storm's pulses, for 220 s
+    #[value(name = "tier-1")]
+    Tier1,
 }
 
 impl Preset {
@@ -44,6 +47,7 @@ impl Preset {
             Self::Carrier | Self::Caches => include_str!("../../../../scenarios/carrier.toml"),
             Self::Storm => include_str!("../../../../scenarios/storm.toml"),
             Self::Crowd => include_str!("../../../../scenarios/crowd.toml"),
+            Self::Tier1 => include_str!("../../../../scenarios/tier-1.toml"),
             Self::Tidy => include_str!("../../../../scenarios/tidy.toml"),
         })?;
         if let Self::Caches = self {
@@ -193,7 +197,9 @@ impl Load {
         if scenario.floods.is_empty() && self.floods.is_some() {
             scenario.floods.push(FloodSpec::default());
         }
-        for (position, floods) in scenario.floods.iter_mut().enumerate() {
+        // Floods that begin at a rate fill any run by themselves, and the others then keep their moments.
+        let is_filled = scenario.floods.iter().any(|floods| floods.per_second.is_some());
+        for (position, floods) in scenario.floods.iter_mut().enumerate().filter(|_| !is_filled) {
             let room = |seconds| (f64::from(seconds) - floods.start - LAST_FLOOD_SECONDS).max(0.0);
             let room = self.seconds.filter(|_| position == 0 || floods.start_within > 0.0).map(room);
             set(&mut floods.start_within, room);
@@ -249,7 +255,7 @@ pub(crate) struct Part {
     block_for_real: bool,
 }
 
-fn parse_range(text: &str) -> Result<Range<usize>> {
+pub(crate) fn parse_range(text: &str) -> Result<Range<usize>> {
     let (first, end) = text.split_once("..").context("expected two numbers, such as 0..6")?;
     let range = first.parse()?..end.parse()?;
     ensure!(range.start <= range.end, "the first number is the larger");

@@ -126,9 +126,9 @@ enum Command {
     },
     Decode(decode::Args),
     /// Play simulated routers at a running cluster
-    Sim(sim::Args),
+    Sim(Box<sim::Args>),
     /// Start a cluster, play a load, check every answer against the truth, and print times and costs
-    Bench(bench::Args),
+    Bench(Box<bench::Args>),
 }
 
 /// With the C library's allocator, a sixth of a busy aggregator's time went to searching its free lists.
@@ -183,8 +183,8 @@ fn main() -> ExitCode {
         Command::Restore(args) => restore::run(args),
         Command::Completions { shell } => completions(shell),
         Command::Decode(args) => decode::run(args),
-        Command::Sim(args) => sim::run(args),
-        Command::Bench(args) => bench::run(args),
+        Command::Sim(args) => sim::run(*args),
+        Command::Bench(args) => bench::run(*args),
     };
     output::exit_code(outcome)
 }

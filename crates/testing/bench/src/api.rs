@@ -1,7 +1,7 @@
 //! A running cluster, as its commands and its HTTP API show it.
 
 use std::ffi::OsStr;
-use std::io::{BufRead, BufReader, Lines};
+use std::io::{BufRead, BufReader, Cursor, Lines};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::process::Command;
@@ -13,13 +13,15 @@ use floodwall_model::Role;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use ureq::Agent;
+use ureq::http::{Request, StatusCode};
+use ureq::{Agent, SendBody};
 
 use crate::deadline::joined;
 
 const ANSWER_MAX: u64 = 256 << 20;
 /// A storm's rules are over 100 MB of JSON, and without them no block can be judged.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
+const ROWS_A_TIMEOUT: usize = 100_000;
 const NODES_AN_ASKER: usize = 12;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -44,6 +46,7 @@ pub struct Api {
     nodes: Vec<Node>,
     token: String,
     agent: Agent,
+    breakdown_timeout: Duration,
     /// The controller that answered last.
     preferred: AtomicUsize,
 }
@@ -56,7 +59,7 @@ impl Api {
     pub fn attach(binary: &Path, dir: &Path, agent: Agent) -> Result<Self> {
         let nodes = serde_json::from_str(&command(binary, "nodes", dir, &["--json".as_ref()])?)?;
         let token = command(binary, "token", dir, &[])?.trim().to_owned();
-        Ok(Self { nodes, token, agent, preferred: AtomicUsize::new(0) })
+        Ok(Self { nodes, token, agent, breakdown_timeout: Self::TIMEOUT, preferred: AtomicUsize::new(0) })
     }
 
     pub fn token(&self) -> &str {
@@ -80,29 +83,45 @@ impl Api {
         self.nodes.iter().filter_map(|node| node.flows.as_ref()).map(resolve).collect()
     }
 
+    /// Lets a whole breakdown of so many rows take longer than other answers.
+    pub fn allow_for(&mut self, rows: usize) {
+        self.breakdown_timeout = Self::TIMEOUT * rows.div_ceil(ROWS_A_TIMEOUT).max(1) as u32;
+    }
+
     /// A GET, or with a body a POST. Anything but success is an error.
     pub(crate) fn call(&self, node: &Node, path: &str, body: Option<&Value>) -> Result<String> {
-        let (url, bearer) = (format!("{}{path}", node.http), format!("Bearer {}", self.token));
-        let is_listing = path.ends_with("/rules") || path.ends_with("/filters");
-        let timeout = Some(if is_listing { LISTING_TIMEOUT } else { Self::TIMEOUT });
-        let answer = match body {
-            None => self
-                .agent
-                .get(&url)
-                .config()
-                .timeout_global(timeout)
-                .build()
-                .header("Authorization", bearer)
-                .call(),
-            Some(body) => {
-                let request = self.agent.post(&url).header("Authorization", bearer);
-                request.content_type("application/json").send(body.to_string())
+        let (method, body) = body.map_or(("GET", String::new()), |body| ("POST", body.to_string()));
+        let (status, text) = self.send(node, method, path, &body)?;
+        ensure!(status.is_success(), "{}{path}: {status} {text}", node.http);
+        Ok(text)
+    }
+
+    pub(crate) fn send(
+        &self,
+        node: &Node,
+        method: &str,
+        path: &str,
+        body: &str,
+    ) -> Result<(StatusCode, String)> {
+        let url = format!("{}{path}", node.http);
+        let timeout = match path {
+            _ if path.ends_with("/rules") || path.ends_with("/filters") => LISTING_TIMEOUT,
+            _ if path.ends_with("limit=0") => self.breakdown_timeout,
+            _ => Self::TIMEOUT,
+        };
+        let request = Request::builder().method(method).uri(&url);
+        let request = request.header("Authorization", format!("Bearer {}", self.token));
+        let request = match body {
+            "" => request.body(SendBody::none()),
+            _ => {
+                let request =
+                    request.header("Content-Type", "application/json").header("Content-Length", body.len());
+                request.body(SendBody::from_owned_reader(Cursor::new(body.to_owned())))
             }
         };
-        let mut answer = answer.with_context(|| url.clone())?;
-        let text = answer.body_mut().with_config().limit(ANSWER_MAX).read_to_string()?;
-        ensure!(answer.status().is_success(), "{url}: {} {text}", answer.status());
-        Ok(text)
+        let request = self.agent.configure_request(request?).timeout_global(Some(timeout)).build();
+        let mut answer = self.agent.run(request).with_context(|| url.clone())?;
+        Ok((answer.status(), answer.body_mut().with_config().limit(ANSWER_MAX).read_to_string()?))
     }
 
     /// The lines of an answer that does not end by itself, for at most `span`.

@@ -8,18 +8,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use floodwall_model::{Class, ClassSet, JsonMatch, Match, Protocol, Selector, Time};
-use floodwall_traffic::{Block, Matches, Pace, Sender, Truth, World, wall_clock};
+use floodwall_traffic::{Block, DropCounters, Matches, Pace, Sender, Truth, World, wall_clock};
 use ipnet::IpNet;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
 
-use crate::{Api, Node};
+use crate::{Api, Node, drops};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
-const REPORT_EVERY_MS: i64 = 250;
-/// More would pass the limit on a request's size.
-const DROPS_AT_ONCE: usize = 10_000;
 
 /// A filter as an edge lists it.
 #[derive(Deserialize)]
@@ -93,8 +89,9 @@ pub struct Traffic<'a> {
     api: &'a Api,
     enforcer: Option<&'a Node>,
     sender: Sender,
-    hides_drops: bool,
+    /// The filters that the edge has, by rule, and those that have gone.
     sightings: BTreeMap<String, Sighting>,
+    gone: Vec<Sighting>,
     polled_at: Time,
     reported_at: Time,
 }
@@ -123,13 +120,13 @@ impl<'a> Traffic<'a> {
         setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
         let sender = Sender::start(world, start, &routers, from, &addresses)
             .context("cannot open a router's socket")?;
-        let (never, hides_drops) = (Time::default(), world.scenario().routers.hide_drops);
+        let never = Time::default();
         Ok(Self {
             api,
             enforcer,
             sender,
-            hides_drops,
             sightings: BTreeMap::new(),
+            gone: Vec::new(),
             polled_at: never,
             reported_at: never,
         })
@@ -139,16 +136,21 @@ impl<'a> Traffic<'a> {
     /// changed or went. While the edge does not answer, the routers keep its last filters.
     pub fn step(&mut self) -> Vec<Sighting> {
         std::thread::sleep(POLL_EVERY);
-        self.exchange()
+        let is_due = wall_clock().ms_since(self.reported_at) >= drops::report_every_ms(1);
+        if let Some(enforcer) = self.enforcer.filter(|_| is_due) {
+            self.reported_at = wall_clock();
+            drops::report(self.api, &self.drops(), &[enforcer]);
+        }
+        self.poll()
     }
 
-    pub(crate) fn exchange(&mut self) -> Vec<Sighting> {
+    pub(crate) fn drops(&self) -> DropCounters {
+        self.sender.drops()
+    }
+
+    /// Gives the routers the edge's filters.
+    pub(crate) fn poll(&mut self) -> Vec<Sighting> {
         let Some(enforcer) = self.enforcer else { return Vec::new() };
-        let began = wall_clock();
-        if began.ms_since(self.reported_at) >= REPORT_EVERY_MS {
-            self.reported_at = began;
-            self.report_drops(enforcer);
-        }
         let began = wall_clock();
         let Ok(filters) = filters(self.api, enforcer) else { return Vec::new() };
         let since = std::mem::replace(&mut self.polled_at, began);
@@ -169,18 +171,7 @@ impl<'a> Traffic<'a> {
     /// Stops the routers, and returns what they sent and every filter that they saw.
     pub fn finish(self) -> (Truth, Pace, Vec<Sighting>) {
         let (truth, pace) = self.sender.finish();
-        (truth, pace, self.sightings.into_values().collect())
-    }
-
-    fn report_drops(&self, enforcer: &Node) {
-        let drops = self.sender.take_drops().into_iter().filter(|_| !self.hides_drops);
-        let drops: Vec<Value> = drops
-            .map(|(target, dropped)| json!({"target": target, "packets": dropped.packets, "bytes": dropped.bytes}))
-            .collect();
-        for drops in drops.chunks(DROPS_AT_ONCE) {
-            // An edge that is down loses its counters, as a real one would.
-            _ = self.api.call(enforcer, "/api/v1/drops", Some(&json!({"drops": drops})));
-        }
+        (truth, pace, self.gone.into_iter().chain(self.sightings.into_values()).collect())
     }
 
     fn note(&mut self, filters: &[Filter], appeared: Range<Time>) -> Vec<Sighting> {
@@ -193,13 +184,14 @@ impl<'a> Traffic<'a> {
                     sighting.matched.push((appeared.end, filter.matches.clone()));
                     changed.push(sighting.clone());
                 }
-                None if sighting.removed_at.is_none() => {
+                None => {
                     sighting.removed_at = Some(appeared.end);
                     changed.push(sighting.clone());
                 }
                 _ => {}
             }
         }
+        self.gone.extend(self.sightings.extract_if(.., |_, it| it.removed_at.is_some()).map(|(_, it)| it));
         for filter in listed.into_values() {
             let sighting = Sighting {
                 rule_id: filter.rule_id.clone(),
@@ -218,6 +210,8 @@ impl<'a> Traffic<'a> {
 
 #[cfg(test)]
 mod tests {
+    use serde_json::{Value, json};
+
     use super::*;
 
     #[test]

@@ -10,6 +10,7 @@ mod api;
 mod breakdowns;
 mod dashboards;
 mod deadline;
+mod drops;
 mod edges;
 mod hold;
 mod judge;
@@ -20,8 +21,10 @@ mod recording;
 mod report;
 mod run;
 mod sizes;
+mod sweeps;
 mod usage;
 mod windows;
+mod writers;
 mod wrong;
 
 pub use api::{Api, Node};

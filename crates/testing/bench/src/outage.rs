@@ -26,6 +26,11 @@ pub struct Outage {
     /// It left no controller able to answer, as the loss of most of a shard's replicas does.
     #[serde(default)]
     pub(crate) stops_answers: bool,
+    /// Those enforcers came back on empty disks, so they no longer show when they first had a filter.
+    #[serde(default)]
+    pub(crate) wiped: bool,
+    /// The share of the export that still reached a collector.
+    pub(crate) export_left: Option<f64>,
 }
 
 impl Outage {

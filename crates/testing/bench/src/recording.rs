@@ -15,9 +15,10 @@ use crate::Sighting;
 use crate::lanes::Lanes;
 use crate::usage::Usage;
 use crate::windows::Answer;
+use crate::writers::Changes;
 
 /// Opens the file, and ends in the format's version.
-const MAGIC: &[u8] = b"floodwall recording 4\n";
+const MAGIC: &[u8] = b"floodwall recording 5\n";
 
 /// One rule, as the controllers and every edge gave it.
 #[derive(Debug, Serialize, Deserialize)]
@@ -28,8 +29,44 @@ pub(crate) struct Rule {
     pub(crate) detected_at: Option<Time>,
     /// By the enforcer's position among those that were never faulted.
     pub(crate) installed_at: BTreeMap<u32, Time>,
+    /// How many more had it, each between two of those on its own machine.
+    pub(crate) between: usize,
     /// The different things that those enforcers last listed it as matching.
     pub(crate) matches: Vec<Matches>,
+}
+
+/// By their ids.
+pub(crate) type Rules = BTreeMap<String, Rule>;
+
+impl Rule {
+    pub(crate) fn new(target: IpNet) -> Self {
+        let (installed_at, matches) = Default::default();
+        Self { target, acknowledged_at: None, detected_at: None, installed_at, between: 0, matches }
+    }
+
+    /// How many edges had it.
+    pub(crate) fn edges(&self) -> usize {
+        self.installed_at.len() + self.between
+    }
+
+    /// Keeps only the first edge and the last, so that a long run on thousands of edges fits in a file.
+    pub(crate) fn condense(&mut self) {
+        let by_time = || self.installed_at.iter().map(|(edge, at)| (*at, *edge));
+        let ends = BTreeMap::from_iter(
+            by_time().min().into_iter().chain(by_time().max()).map(|(at, edge)| (edge, at)),
+        );
+        (self.between, self.installed_at) = (self.edges() - ends.len(), ends);
+    }
+
+    /// Adds what other edges showed.
+    fn join(&mut self, other: Self) {
+        self.acknowledged_at = self.acknowledged_at.or(other.acknowledged_at);
+        self.detected_at = self.detected_at.or(other.detected_at);
+        self.installed_at.extend(other.installed_at);
+        self.between += other.between;
+        self.matches.retain(|matches| !other.matches.contains(matches));
+        self.matches.extend(other.matches);
+    }
 }
 
 /// What the cluster said.
@@ -39,7 +76,7 @@ pub(crate) struct Observations {
     pub(crate) shards: usize,
     /// Those that were never faulted.
     pub(crate) enforcers: Vec<String>,
-    pub(crate) rules: BTreeMap<String, Rule>,
+    pub(crate) rules: Rules,
     pub(crate) sightings: Vec<Sighting>,
     pub(crate) answers: Vec<Answer>,
     /// Questions about windows that no controller answered, and when that was.
@@ -50,6 +87,7 @@ pub(crate) struct Observations {
     /// How long each breakdown of a random window took, if it came.
     pub(crate) random_breakdown_ms: Vec<Option<f64>>,
     pub(crate) lanes: Lanes,
+    pub(crate) changes: Changes,
     /// What was done to which node, and when the floods began that count as near it.
     pub(crate) faults: Vec<(String, Range<Time>)>,
 }
@@ -61,12 +99,14 @@ pub struct Recording {
     pub(crate) truth: Truth,
     pub(crate) pace: Pace,
     pub(crate) observations: Option<Observations>,
+    /// What its own edges had, until it is joined with the part that watched the cluster.
+    pub(crate) swept: Rules,
 }
 
 impl Recording {
     /// The part of a process that only played routers.
     pub fn of_routers(scenario: Scenario, start: Time, truth: Truth, pace: Pace) -> Self {
-        Self { scenario, start, truth, pace, observations: None }
+        Self { scenario, start, truth, pace, observations: None, swept: Rules::new() }
     }
 
     pub fn scenario(&self) -> &Scenario {
@@ -101,6 +141,11 @@ impl Recording {
         self.truth.join(other.truth);
         self.pace.join(other.pace);
         self.observations = self.observations.take().or(other.observations);
+        let swept = std::mem::take(&mut self.swept).into_iter().chain(other.swept);
+        let rules = self.observations.as_mut().map_or(&mut self.swept, |seen| &mut seen.rules);
+        for (id, rule) in swept {
+            rules.entry(id).or_insert_with(|| Rule::new(rule.target)).join(rule);
+        }
         Ok(())
     }
 }

@@ -19,7 +19,7 @@ const EXAMPLE_CHARACTERS_MAX: usize = 120;
 pub(crate) struct Spread {
     count: usize,
     p50: f64,
-    p99: f64,
+    pub(crate) p99: f64,
     max: f64,
 }
 
@@ -210,6 +210,11 @@ pub struct Report {
     pub(crate) lag_ms: Option<Spread>,
     pub(crate) block_near_fault_ms: Option<Spread>,
     pub(crate) block_in_outages_ms: Vec<(String, Option<Spread>)>,
+    /// Where the scenario has goals for them: floods at twice their limit in the export that was left.
+    pub(crate) twice_ms: Option<Spread>,
+    pub(crate) twice_near_outage_ms: Option<Spread>,
+    /// Until each change of a row was in force.
+    pub(crate) change_ms: Option<Spread>,
     pub(crate) dashboard_ms: Option<Spread>,
     pub(crate) dashboard_failures: u64,
     pub(crate) breakdown_ms: Option<Spread>,
@@ -252,6 +257,9 @@ impl Report {
             self.block_by_kind_ms.iter().map(|(kind, spread)| (format!("  {}", kind.label()), *spread));
         let others = [
             ("  near the fault", self.block_near_fault_ms),
+            ("  at twice the limit", self.twice_ms),
+            ("  the same near an outage", self.twice_near_outage_ms),
+            ("change in force", self.change_ms),
             ("storm's victims", Spread::of(self.blocks.storm_ms.iter().map(|ms| *ms as f64))),
             ("leak at a new vector", self.filters.leak_ms),
             ("time to detect", self.detect_ms),

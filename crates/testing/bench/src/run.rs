@@ -1,6 +1,6 @@
 //! One benchmark run: plays the routers, and records the cluster's answers on threads beside them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,23 +10,21 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use floodwall_model::{Role, Time};
 use floodwall_traffic::{World, wall_clock};
-use ipnet::IpNet;
 use nix::sys::signal::Signal;
 use nix::unistd::Pid;
-use serde::Deserialize;
 
 use crate::api::ask_each;
 use crate::deadline::{Deadline, joined};
 use crate::lanes::Lanes;
 use crate::recording::{Observations, Rule};
+use crate::sweeps::Sweeps;
 use crate::usage::{ProcessUsage, Usage, proportional_bytes};
 use crate::windows::{self, WARM_UP_SECONDS};
-use crate::{Api, LocalCluster, Node, Recording, Traffic, breakdowns, dashboards, edges, hold};
+use crate::{Api, LocalCluster, Node, Recording, Traffic, breakdowns, dashboards, drops, hold, writers};
 
-/// A rule lives a minute at least, so listing them this often misses none.
-const SWEEP_EVERY_MS: i64 = 55_000;
 /// A storm's sweep takes long, so the first starts a millisecond sooner for each so many floods.
 const SWEPT_PER_MS: i64 = 7;
+const SWEPT_MOST: usize = 200_000;
 /// How often one edge is asked for its filters. An edge does not say when a filter widened.
 const POLL_EVERY_MS: i64 = 25;
 /// Floods that start this near the death or pause of a node are reported apart as well.
@@ -68,6 +66,8 @@ pub struct BenchRun<'a> {
     pub start: Time,
     /// The positions of the collectors whose routers this process plays.
     pub collectors: Range<usize>,
+    /// The positions of the enforcers that it tells of their drops, and whose filters it lists.
+    pub edges: Range<usize>,
     /// The one address from which they all export, in place of the scenario's.
     pub from: Option<Ipv4Addr>,
     pub dashboards: u32,
@@ -83,34 +83,84 @@ impl BenchRun<'_> {
         let faulted: Vec<&Node> = self.faults.iter().filter_map(|fault| self.find(fault.node()?)).collect();
         let is_spared = |node: &&Node| faulted.iter().all(|faulted| faulted.name != node.name);
         let enforcers: Vec<&Node> = api.with_role(Role::Enforcer).filter(is_spared).collect();
-        let obeyed = *enforcers.first().context("the benchmark needs an enforcer that stays up")?;
+        let edges = enforcers.get(self.edges.start..self.edges.end.min(enforcers.len())).unwrap_or_default();
+        let obeyed = *edges.first().context("the benchmark needs an enforcer that stays up")?;
         let mut traffic =
             Traffic::start(api, self.world, start, self.collectors.clone(), self.from, Some(obeyed))?;
-        let deadline = &Deadline::new(self.interrupted);
+        let (deadline, counters) = (&Deadline::new(self.interrupted), traffic.drops());
+        let (mut rules, seen) = thread::scope(|scope| {
+            let first_sweep =
+                start.plus_ms(-(self.world.floods().len().min(SWEPT_MOST) as i64) / SWEPT_PER_MS);
+            let sweeps = Sweeps { api, edges, first: self.edges.start as u32 };
+            let rules = scope.spawn(move || sweeps.watch(first_sweep..self.last_block(), deadline));
+            scope.spawn(|| self.poll(&mut traffic, deadline));
+            scope.spawn(|| {
+                let mut due = start;
+                while due < self.last_block() && deadline.sleep_until(due) {
+                    drops::report(api, &counters, edges);
+                    due = due.plus_ms(drops::report_every_ms(edges.len())).max(wall_clock());
+                }
+            });
+            let seen = self.is_watcher().then(|| self.watch(cluster, deadline)).transpose();
+            if seen.is_err() {
+                deadline.give_up();
+            }
+            seen.map(|seen| (joined(rules), seen))
+        })?;
+        ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
+        rules.values_mut().filter(|_| edges.len() < enforcers.len()).for_each(Rule::condense);
+        let (truth, pace, sightings) = traffic.finish();
+        let observations = seen.map(|seen| Observations {
+            enforcers: enforcers.iter().map(|node| node.name.clone()).collect(),
+            rules: std::mem::take(&mut rules),
+            sightings,
+            lanes: Lanes::read(api),
+            ..seen
+        });
+        Ok(Recording {
+            scenario: self.world.scenario().clone(),
+            start,
+            truth,
+            pace,
+            observations,
+            swept: rules,
+        })
+    }
+
+    /// Of several processes, the one with the first edge watches the cluster.
+    fn is_watcher(&self) -> bool {
+        self.edges.start == 0
+    }
+
+    /// Keeps the routers' filters those of their edge.
+    fn poll(&self, traffic: &mut Traffic, deadline: &Deadline) {
+        // Only the watcher's polls are timed.
+        let (mut due, laziness) = (self.start, if self.is_watcher() { 1 } else { 5 });
+        while deadline.sleep_until(due) && !(traffic.is_finished() && due > self.last_block()) {
+            let began = wall_clock();
+            traffic.poll();
+            // A storm's listing takes long, and the edge has other things to do.
+            due = began.plus_ms(laziness * POLL_EVERY_MS.max(2 * wall_clock().ms_since(began)));
+        }
+    }
+
+    /// Uses the cluster as its operators would, and makes the faults.
+    fn watch(&self, cluster: Option<&mut LocalCluster>, deadline: &Deadline) -> Result<Observations> {
+        let (api, start) = (self.api, self.start);
         let steady = start.plus_ms(WARM_UP_SECONDS * 1000);
         let mut seen = Observations {
             collectors: api.collectors()?.len(),
             shards: api.nodes().iter().filter_map(|node| node.shard).collect::<BTreeSet<_>>().len(),
-            enforcers: enforcers.iter().map(|node| node.name.clone()).collect(),
             ..Default::default()
         };
         thread::scope(|scope| {
             let windows = scope.spawn(|| windows::watch(api, self.world, start, deadline));
             let breakdowns = scope.spawn(|| breakdowns::watch(api, self.world, start, deadline));
-            let rules = scope.spawn(|| self.watch_rules(&enforcers, deadline));
+            let changes = scope.spawn(|| writers::write(api, self.world, steady..self.end(), deadline));
             let dashboard = |n| {
                 scope.spawn(move || dashboards::watch(api, n, self.dashboards, steady, self.end(), deadline))
             };
             let dashboards: Vec<_> = (0..self.dashboards).map(dashboard).collect();
-            let edge = scope.spawn(|| {
-                let mut due = start;
-                while deadline.sleep_until(due) && !(traffic.is_finished() && due > self.last_block()) {
-                    let began = wall_clock();
-                    traffic.exchange();
-                    // A storm's listing takes long, and the edge has other things to do.
-                    due = began.plus_ms(POLL_EVERY_MS.max(2 * wall_clock().ms_since(began)));
-                }
-            });
             let supervised = match cluster {
                 Some(cluster) => {
                     let pids =
@@ -128,27 +178,15 @@ impl BenchRun<'_> {
             if supervised.is_err() {
                 deadline.give_up();
             }
-            joined(edge);
             (seen.answers, seen.unanswered) = joined(windows);
-            seen.rules = joined(rules);
-            seen.random_breakdown_ms = joined(breakdowns);
+            (seen.random_breakdown_ms, seen.changes) = (joined(breakdowns), joined(changes));
             for timing in dashboards.into_iter().flat_map(joined) {
                 seen.dashboard_ms.extend(timing);
                 seen.dashboard_failures += u64::from(timing.is_none());
             }
             supervised
         })?;
-        ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
-        seen.lanes = Lanes::read(api);
-        let (truth, pace, sightings) = traffic.finish();
-        seen.sightings = sightings;
-        Ok(Recording {
-            scenario: self.world.scenario().clone(),
-            start,
-            truth,
-            pace,
-            observations: Some(seen),
-        })
+        Ok(seen)
     }
 
     fn end(&self) -> Time {
@@ -247,60 +285,5 @@ impl BenchRun<'_> {
         usage.proportional_bytes = pids.map(proportional_bytes).sum();
         seen.usage = usage;
         Ok(())
-    }
-
-    /// Lists the controllers' rules and every edge's filters, now and then and at the end.
-    fn watch_rules(&self, enforcers: &[&Node], deadline: &Deadline) -> BTreeMap<String, Rule> {
-        #[derive(Deserialize)]
-        struct Listed {
-            id: String,
-            target: IpNet,
-            detected_at: Option<Time>,
-            acknowledged_at: Time,
-        }
-        #[derive(Deserialize)]
-        struct Listing {
-            rules: Vec<Listed>,
-        }
-        let fresh = |target| Rule {
-            target,
-            acknowledged_at: None,
-            detected_at: None,
-            installed_at: BTreeMap::new(),
-            matches: Vec::new(),
-        };
-        let mut rules = BTreeMap::new();
-        let list = |rules: &mut BTreeMap<String, Rule>| {
-            for listed in
-                self.api.ask::<Listing>("/api/v1/rules", None).into_iter().flat_map(|listing| listing.rules)
-            {
-                let rule = rules.entry(listed.id).or_insert_with(|| fresh(listed.target));
-                (rule.acknowledged_at, rule.detected_at) = (Some(listed.acknowledged_at), listed.detected_at);
-            }
-        };
-        let mut due = self.start.plus_ms(-(self.world.floods().len() as i64) / SWEPT_PER_MS);
-        while due < self.last_block() {
-            due = due.plus_ms(SWEEP_EVERY_MS).max(wall_clock()).min(self.last_block());
-            if !deadline.sleep_until(due) {
-                return rules;
-            }
-            if due < self.last_block() {
-                list(&mut rules);
-            }
-            let listings =
-                ask_each(enforcers, |enforcer| edges::filters(self.api, enforcer).unwrap_or_default());
-            let mut swept = BTreeSet::new();
-            for (position, filters) in (0..).zip(listings) {
-                for filter in filters {
-                    let is_first = swept.insert(filter.rule_id.clone());
-                    let rule = rules.entry(filter.rule_id).or_insert_with(|| fresh(filter.target));
-                    rule.matches.retain(|matches| !is_first && *matches != filter.matches);
-                    rule.matches.push(filter.matches);
-                    rule.installed_at.entry(position).or_insert(filter.installed_at);
-                }
-            }
-        }
-        list(&mut rules);
-        rules
     }
 }

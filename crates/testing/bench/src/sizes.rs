@@ -32,7 +32,7 @@ impl Sizes {
         let crowding = (world.customers().rows().len() as f64 / CACHED_ROWS).max(1.0).powf(0.25);
         let shards = (entries_a_second * crowding / ENTRIES_A_SHARD).ceil().max(1.0) as u32;
         Self {
-            collectors: (routers.count * 3).div_ceil(20).max(2),
+            collectors: cluster.collectors.unwrap_or((routers.count * 3).div_ceil(20)).max(2),
             shards: cluster.shards.unwrap_or(shards),
             enforcers: cluster.enforcers,
         }

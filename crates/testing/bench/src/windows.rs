@@ -19,7 +19,9 @@ use crate::deadline::Deadline;
 /// A window settles within this long of its end, beyond its exporters' lag.
 const SETTLE_MS: i64 = 4000;
 /// The most windows that are audited in one run, however long.
-const AUDITS_MAX: i64 = 24;
+const AUDITS_MAX: usize = 24;
+/// Fewer are audited if they would have more rows than this together.
+const AUDITED_ROWS_MAX: usize = 2_000_000;
 /// An incomplete window is asked about again this much later, or at the end of the run if that is sooner.
 const AGAIN_AFTER_SECONDS: i64 = 45;
 /// Questions that have not been put this long after the last window settled count as unanswered.
@@ -132,8 +134,8 @@ fn watch_with(
     let steady = &steady_windows(start, scenario);
     let settled = |epoch| settled(epoch, scenario);
     let audited: Vec<Epoch> = steady.clone().filter(|epoch| world.is_audited(*epoch)).collect();
-    let audited: Vec<Epoch> =
-        audited.iter().copied().step_by(audited.len() / (AUDITS_MAX as usize + 1) + 1).collect();
+    let audits = (AUDITED_ROWS_MAX / world.customers().rows().len().max(1)).clamp(1, AUDITS_MAX);
+    let audited: Vec<Epoch> = audited.iter().copied().step_by(audited.len() / (audits + 1) + 1).collect();
     let give_up_at = settled(steady.end).plus_ms(OVERTIME_MS);
     let (results, gathered) = mpsc::channel();
     // Returns whether the window was complete.

@@ -27,6 +27,7 @@ pub(crate) enum Kind {
     NoWindow,
     Unanswered,
     Memory,
+    LostChange,
 }
 
 #[derive(Debug, Default, Serialize)]

@@ -270,6 +270,7 @@ fn scenario(rng: &mut StdRng, climate: Climate, collectors: u32, stormy_seconds:
         }));
     }
     Scenario {
+        resampling: None,
         seed: rng.random(),
         seconds: EXPORT_SECONDS,
         audit_every: pick(rng, &[1, 5]),

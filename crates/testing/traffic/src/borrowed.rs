@@ -7,7 +7,8 @@ use floodwall_model::{Customers, Level, Row};
 use ipnet::IpNet;
 
 use crate::flood::address_in;
-use crate::network::{Background, Hosts};
+use crate::hosts::Hosts;
+use crate::network::Background;
 use crate::packet::MAX_FRAME_BITS;
 use crate::random::Dice;
 use crate::scenario::{NetworkSpec, ScenarioError, Shape, require};

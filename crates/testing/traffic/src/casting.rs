@@ -105,13 +105,17 @@ fn flood(
         (1.0 / mean(|sampling| sampling), mean(|sampling| sampling * sampling) / mean(|sampling| sampling))
     };
     let samples_a_limit = limit_pps as f64 * samples_a_packet;
-    let records = spec.record_share.map(|share| share * scenario.routers.records_per_second as f64);
+    let records = spec
+        .record_share
+        .map(|share| share * scenario.routers.records_per_second as f64 / f64::from(spec.count));
     let times_limit = records.map_or(spec.times_limit, |records| (records / samples_a_limit).max(0.01));
     let samples_per_ms = samples_a_limit * times_limit / 1000.0;
     require(samples_per_ms <= 1e5, "a flood is over 100 million records a second: is its limit off?")?;
     Ok(Flood {
         target,
         shape: spec.shape,
+        is_pulse: spec.rows.is_some(),
+        on_top: spec.on_top,
         limit_pps,
         times_limit,
         own,

@@ -44,8 +44,8 @@ impl Sums {
 }
 
 impl Course {
-    pub(crate) fn note(&mut self, sample: &Sample, sampling: u32, sent_at: Time) {
-        let Sample { origin, packets: samples, start, end, .. } = *sample;
+    pub(crate) fn note(&mut self, sample: &Sample, sent_at: Time) {
+        let Sample { origin, packets: samples, sampling, start, end, .. } = *sample;
         if matches!(origin, SampleOrigin::Flood(_)) {
             self.onset.get_or_insert(sent_at);
         }

@@ -31,6 +31,10 @@ pub struct Flood {
     /// What the right rule blocks.
     pub target: IpNet,
     pub shape: Shape,
+    /// It is a storm's, and must be stopped in time though the budget is short.
+    pub is_pulse: bool,
+    /// It is a part of a surge, on top of the scenario's rate.
+    pub on_top: bool,
     /// The packets a second on the wire at which it reaches the target's limit.
     pub limit_pps: u64,
     pub times_limit: f64,
@@ -215,6 +219,7 @@ impl FloodRun {
             origin: SampleOrigin::Flood(self.flood),
             packet: flood.paced_packet(self.number_at(world, position)),
             packets: flood.samples_per_record(),
+            sampling: world.sampling_of(self.router),
             start: self.start,
             end: self.end,
         })

@@ -15,6 +15,7 @@ mod export;
 mod flood;
 mod generator;
 mod goals;
+mod hosts;
 mod mix;
 mod network;
 mod packet;
@@ -25,6 +26,7 @@ mod router;
 mod sample;
 mod sampler;
 mod scenario;
+mod schedule;
 mod score;
 mod sender;
 mod sizing;
@@ -37,10 +39,10 @@ pub use course::Course;
 pub use flood::Flood;
 pub use generator::{Datagram, Generator};
 pub use scenario::{
-    ClusterSpec, FloodSpec, Format, NetworkSpec, Pacing, RouterSpec, Scenario, ScenarioError, Shape, Stall,
-    VectorUse,
+    ClusterSpec, FloodSpec, Format, NetworkSpec, Pacing, Resampling, RouterSpec, Scenario, ScenarioError,
+    Shape, Stall, VectorUse,
 };
 pub use score::{Leak, Score};
-pub use sender::{Pace, Sender, wall_clock};
+pub use sender::{DropCounters, Pace, Sender, wall_clock};
 pub use truth::{Bounds, Truth, WindowTruth};
 pub use world::World;

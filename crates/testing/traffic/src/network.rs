@@ -3,18 +3,18 @@
 //! Under Zipf the busiest addresses pass any ordinary limit. As an operator would, we give each of those
 //! a row of its own with a limit that fits, and size subnet and prefix limits from what remains.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use floodwall_model::{Action, Limit, Limits, Row, subnet_of};
 use ipnet::{IpNet, Ipv4Net};
 
 use crate::flood::address_in;
+use crate::hosts::Hosts;
 use crate::packet::MAX_FRAME_BITS;
 use crate::random::Dice;
-use crate::scenario::{NetworkSpec, ScenarioError, Shape, require};
+use crate::scenario::{FloodSpec, NetworkSpec, ScenarioError, Shape, require};
 use crate::sizing::Sizing;
-use crate::zipf::Zipf;
 
 const V4_BASE: u32 = 0x0a00_0000;
 /// The broadband customer's prefix, above those of the ordinary customers.
@@ -31,33 +31,27 @@ const SCATTER: u64 = 16;
 /// Customers made for wide floods; each takes a /16 or an IPv6 /32.
 const WIDE_CUSTOMERS_MAX: usize = 20_000;
 const STORM_VICTIMS_A_CUSTOMER: u32 = 10;
+const STORM_ROW_LEN: u8 = 20;
+/// Who owns a row inside a customer's prefix.
+#[derive(Clone, Copy)]
+enum Owner {
+    Same,
+    Neighbour,
+    Largest,
+}
+/// With `deep_rows`, a prefix is cut into two to the power of the first number of parts, and the second says which is a row.
+const DEEP_V4: [(u8, usize, Owner); 5] = [
+    (2, 1, Owner::Neighbour),
+    (4, 4, Owner::Same),
+    (6, 17, Owner::Neighbour),
+    (4, 8, Owner::Largest),
+    (5, 2, Owner::Same),
+];
+const DEEP_V6: [(u8, usize, Owner); 3] =
+    [(4, 1, Owner::Neighbour), (12, 1 << 8, Owner::Same), (20, 1 << 16, Owner::Neighbour)];
 /// The offset, in each customer's prefix, of an address that has no background. A flood on it, with
 /// the traffic that it gives its victim, is all that the address gets, so its truth needs no other record.
 const VICTIM_OFFSET: u32 = 1;
-
-/// One address family's background destinations, the most popular first.
-pub(crate) struct Hosts<A> {
-    addresses: Vec<A>,
-    zipf: Zipf,
-}
-
-impl<A: Copy + Into<IpAddr>> Hosts<A> {
-    pub(crate) fn new(mut addresses: Vec<A>, exponent: f64, dice: Dice) -> Self {
-        dice.shuffle(&mut addresses);
-        Self { zipf: Zipf::new(addresses.len(), exponent), addresses }
-    }
-
-    #[inline]
-    pub(crate) fn draw(&self, bits: u32) -> IpAddr {
-        self.addresses[self.zipf.rank(bits)].into()
-    }
-
-    /// Each address with its mean records a second.
-    pub(crate) fn rates(&self, records_per_second: f64) -> impl Iterator<Item = (IpAddr, f64)> {
-        let rate = move |rank| self.zipf.share(rank) * records_per_second;
-        self.addresses.iter().enumerate().map(move |(rank, address)| ((*address).into(), rate(rank)))
-    }
-}
 
 /// A row with these limits for a host, a subnet and the whole. Its packet limits bind before its bit limits.
 fn row(customer: String, prefix: IpNet, pps: [f64; 3]) -> Row {
@@ -100,11 +94,15 @@ pub(crate) struct Network {
     /// The limits for a host, which customers take in turn.
     host_pps: Vec<f64>,
     nested_share: f64,
+    has_deep_rows: bool,
     /// Customers that no flood has had yet, in random order.
     unattacked: Vec<usize>,
     wide_rows: Vec<Row>,
     /// The victims that a storm may still take in its latest customer.
     storm_victims: Vec<IpNet>,
+    /// The rows in which victims move about, and how many victims there have been.
+    pulsed_rows: Vec<IpNet>,
+    pulsed: usize,
 }
 
 impl Network {
@@ -126,17 +124,17 @@ impl Network {
         let space = u64::from(customers) * scatter * u64::from(v4_size);
         require(space < u64::from(V4_WIDE_BASE - V4_BASE) / 2, "the customers' prefixes do not fit in IPv4")?;
 
-        let slot = |customer: u32| u64::from(customer) * scatter + dice.below(customer.into(), scatter);
-        let v4_start = |customer| V4_BASE.next_multiple_of(v4_size) + slot(customer) as u32 * v4_size;
-        let v6_start = |customer| V6_BASE + (u128::from(slot(customer)) << (128 - V6_PREFIX_LEN));
-        let v4 = (0..v4_count).map(|n| Ipv4Addr::from(v4_start(n % customers) + first_host + n / customers));
+        let slot = move |customer: u32| u64::from(customer) * scatter + dice.below(customer.into(), scatter);
+        let v4_start = move |customer| V4_BASE.next_multiple_of(v4_size) + slot(customer) as u32 * v4_size;
+        let v6_start = move |customer| V6_BASE + (u128::from(slot(customer)) << (128 - V6_PREFIX_LEN));
+        let v4 = move |n| Ipv4Addr::from(v4_start(n % customers) + first_host + n / customers);
         // IPv6 hosts have random interface identifiers, in four /48s of each customer.
-        let v6 = (0..v6_count).map(|n| {
+        let v6 = move |n: u32| {
             let identifier = dice.fork(1).bits(n.into()) | 1 << 63;
             Ipv6Addr::from(
                 v6_start(n % customers) | u128::from(n / customers % 4) << 80 | u128::from(identifier),
             )
-        });
+        };
         let v4_prefix = |c| IpNet::new_assert(Ipv4Addr::from(v4_start(c)).into(), 32 - v4_size.ilog2() as u8);
         let v6_prefix = |c| IpNet::new_assert(Ipv6Addr::from(v6_start(c)).into(), V6_PREFIX_LEN);
         // An odd stride scatters the subscribers over the whole prefix.
@@ -147,8 +145,8 @@ impl Network {
         dice.fork(2).shuffle(&mut unattacked);
         Ok(Self {
             background: Background {
-                v4: Hosts::new(v4.collect(), spec.zipf, dice.fork(3)),
-                v6: Hosts::new(v6.collect(), spec.zipf, dice.fork(4)),
+                v4: Hosts::numbered(v4_count, v4, spec.zipf, dice.fork(3)),
+                v6: Hosts::numbered(v6_count, v6, spec.zipf, dice.fork(4)),
                 broadband: (broadband_count > 0)
                     .then(|| Hosts::new(subscribers.collect(), BROADBAND_ZIPF, dice.fork(5))),
             },
@@ -157,14 +155,32 @@ impl Network {
             sizing,
             host_pps,
             nested_share: spec.nested_share,
+            has_deep_rows: spec.deep_rows,
             unattacked,
             wide_rows: Vec::new(),
             storm_victims: Vec::new(),
+            pulsed_rows: Vec::new(),
+            pulsed: 0,
         })
     }
 
+    /// The target of one of a group's floods.
+    pub(crate) fn pick_target(&mut self, spec: &FloodSpec, ipv6_host: bool) -> Result<IpNet, ScenarioError> {
+        let Some(rows) = spec.rows else { return self.pick_new(spec.shape, ipv6_host) };
+        while self.pulsed_rows.len() < rows as usize {
+            self.storm_victims.clear();
+            let first = self.pick_new(Shape::Storm, false)?;
+            self.pulsed_rows.push(IpNet::new_assert(first.addr(), STORM_ROW_LEN));
+        }
+        self.storm_victims.clear();
+        let (place, turn) = (self.pulsed % rows as usize, (self.pulsed / rows as usize) as u128);
+        self.pulsed += 1;
+        // An odd stride gives a row's victims different addresses until it has been all round.
+        Ok(address_in(self.pulsed_rows[place], (turn + 7 * place as u128) * 0x9e37_79b1).into())
+    }
+
     /// A target that shares its customer with no other flood. A wide one gets a new customer.
-    pub(crate) fn pick_target(&mut self, shape: Shape, ipv6_host: bool) -> Result<IpNet, ScenarioError> {
+    fn pick_new(&mut self, shape: Shape, ipv6_host: bool) -> Result<IpNet, ScenarioError> {
         let n = self.wide_rows.len();
         // They step over the routers' own addresses, in 127.0.0.0/8.
         let v4 = V4_WIDE_BASE + ((n as u32) << 16);
@@ -172,7 +188,7 @@ impl Network {
         let (prefix, target_len) = match shape {
             Shape::Host => return self.pick_host(ipv6_host),
             Shape::Storm if let Some(victim) = self.storm_victims.pop() => return Ok(victim),
-            Shape::Storm => (IpNet::new_assert(v4, 20), 32),
+            Shape::Storm => (IpNet::new_assert(v4, STORM_ROW_LEN), 32),
             Shape::Subnet => (IpNet::new_assert(v4, 16), 24),
             Shape::Carpet | Shape::DenseCarpet => (IpNet::new_assert(v4, 16), 16),
             Shape::Spray => {
@@ -205,13 +221,18 @@ impl Network {
         let Background { v4, v6, broadband } = &self.background;
         let ordinary = |n: usize| (format!("customer-{n:04}"), self.host_pps[n % self.host_pps.len()]);
         let mut rows = self.wide_rows.clone();
-        let v4_rows = self.add_rows(&self.v4_prefixes, ordinary, v4.rates(rates.v4), &mut rows);
-        let resold = self.resold(&rows[v4_rows..]);
+        let v4_rows = self.add_rows(&self.v4_prefixes, ordinary, v4, rates.v4, &mut rows);
+        let (resold, mut deep) = (self.resold(&rows[v4_rows..]), self.deep(&rows[v4_rows..], &DEEP_V4));
         rows.extend(resold);
-        self.add_rows(&self.v6_prefixes, ordinary, v6.rates(rates.v6), &mut rows);
+        let v6_rows = self.add_rows(&self.v6_prefixes, ordinary, v6, rates.v6, &mut rows);
+        deep.extend(self.deep(&rows[v6_rows..], &DEEP_V6));
+        let around = self.v6_prefixes.iter().filter(|_| self.has_deep_rows);
+        let around: BTreeSet<_> = around.map(|it| IpNet::new_assert(it.addr(), 32).trunc()).collect();
+        deep.extend(around.into_iter().map(|prefix| row("registry".into(), prefix, [self.host_pps[0]; 3])));
+        rows.extend(deep);
         if let Some(subscribers) = broadband {
             let customer = |_| ("broadband".to_owned(), self.host_pps.iter().copied().fold(0.0, f64::max));
-            self.add_rows(&[BROADBAND.into()], customer, subscribers.rates(rates.broadband), &mut rows);
+            self.add_rows(&[BROADBAND.into()], customer, subscribers, rates.broadband, &mut rows);
         }
         rows
     }
@@ -227,18 +248,37 @@ impl Network {
         nested.filter_map(resell).collect()
     }
 
+    /// The rows inside these, under the same limits.
+    fn deep(&self, rows: &[Row], parts: &[(u8, usize, Owner)]) -> Vec<Row> {
+        let inside = |position: usize, (bits, part, owner): (u8, usize, Owner)| {
+            let outer = &rows[position];
+            let host_bits = outer.prefix.max_prefix_len().checked_sub(outer.prefix.prefix_len() + bits)?;
+            let first = address_in(outer.prefix, (part as u128) << host_bits);
+            let customer = match owner {
+                Owner::Same => outer.customer.clone(),
+                Owner::Neighbour => rows[(position + 1) % rows.len()].customer.clone(),
+                Owner::Largest => "largest".to_owned(),
+            };
+            let prefix = IpNet::new_assert(first, outer.prefix.prefix_len() + bits);
+            (host_bits > 0).then(|| Row { customer, prefix, ..outer.clone() })
+        };
+        let positions = (0..rows.len()).filter(|_| self.has_deep_rows);
+        positions.flat_map(|position| parts.iter().filter_map(move |part| inside(position, *part))).collect()
+    }
+
     /// Adds the busy addresses' rows and then the prefixes' rows, and returns where the latter begin.
     /// `customer` gives the name and the host limit that go with a prefix's position.
     fn add_rows(
         &self,
         prefixes: &[IpNet],
         customer: impl Fn(usize) -> (String, f64),
-        rates: impl Iterator<Item = (IpAddr, f64)>,
+        hosts: &Hosts<impl Copy + Into<IpAddr>>,
+        records_per_second: f64,
         rows: &mut Vec<Row>,
     ) -> usize {
         let customers: Vec<_> = (0..prefixes.len()).map(customer).collect();
         let mut subnets = vec![BTreeMap::<IpNet, f64>::new(); prefixes.len()];
-        for (address, rate) in rates.take_while(|(_, rate)| *rate > 0.0) {
+        for (address, rate) in hosts.rates(records_per_second).take_while(|(_, rate)| *rate > 0.0) {
             let position = prefixes.partition_point(|prefix| prefix.addr() <= address) - 1;
             let ((name, host), needed) = (&customers[position], self.sizing.fit(rate));
             if needed > *host {
@@ -247,11 +287,11 @@ impl Network {
                 *subnets[position].entry(subnet_of(address)).or_default() += rate;
             }
         }
-        let first = rows.len();
+        let (first, tail) = (rows.len(), hosts.tail_share() * records_per_second / prefixes.len() as f64);
         for (((name, host), subnets), prefix) in customers.into_iter().zip(subnets).zip(prefixes) {
             // A flood on one host counts towards the wider targets until it reaches that host's limit.
-            let subnet = self.sizing.fit(subnets.values().copied().fold(0.0, f64::max)) + 4.0 * host;
-            let whole = self.sizing.fit(subnets.values().sum()) + 2.0 * subnet;
+            let subnet = self.sizing.fit(subnets.values().copied().fold(0.0, f64::max) + tail) + 4.0 * host;
+            let whole = self.sizing.fit(subnets.values().sum::<f64>() + tail) + 2.0 * subnet;
             rows.push(row(name, *prefix, [host, subnet, whole]));
         }
         first

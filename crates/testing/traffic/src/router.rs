@@ -76,6 +76,8 @@ struct Outlet {
     start: Time,
     encoder: Box<dyn Encoder>,
     link: Link,
+    /// The rate that the encoder states.
+    sampling: u32,
     /// When the datagram being built must leave, if it holds any record.
     flush_at: Option<Time>,
 }
@@ -101,6 +103,9 @@ impl Outlet {
                 return false;
             }
         }
+        if sample.sampling != self.sampling {
+            self.resample(sample.sampling, tick);
+        }
         let (start, end) =
             (sample.start.plus_ms(profile.clock_error_ms), sample.end.plus_ms(profile.clock_error_ms));
         let record = Record { packet: &sample.packet, samples: sample.packets, start, end };
@@ -114,10 +119,26 @@ impl Outlet {
         if let SampleOrigin::Flood(number) | SampleOrigin::Victim(number) = sample.origin {
             let age_ms = sample.end.ms_since(self.start) - tick.world.floods()[number as usize].start_ms;
             if (-OWN_FOLLOWED_MS..=tick.world.followed_ms[number as usize]).contains(&age_ms) {
-                tick.ledger.truth.courses.entry(number).or_default().note(sample, profile.sampling, tick.now);
+                tick.ledger.truth.courses.entry(number).or_default().note(sample, tick.now);
             }
         }
         true
+    }
+
+    /// Sends what was sampled at the old rate, and then announces the new one.
+    #[cold]
+    fn resample(&mut self, sampling: u32, tick: &mut Tick<'_>) {
+        if self.flush_at.is_some() {
+            self.flush(tick);
+        }
+        self.sampling = sampling;
+        self.encoder.set_sampling(sampling);
+        self.announce(tick.world, tick.now, tick.batch);
+    }
+
+    fn announce(&mut self, world: &World, now: Time, batch: &mut Batch) {
+        let router_now = now.plus_ms(world.routers[self.router as usize].clock_error_ms);
+        self.link.send(&world.scenario().routers, batch, |out| self.encoder.announce(router_now, out));
     }
 
     fn flush(&mut self, tick: &mut Tick<'_>) {
@@ -146,12 +167,12 @@ impl Router {
     pub(crate) fn new(world: &World, id: u32, start: Time) -> Self {
         let profile = &world.routers[id as usize];
         let boot = Boot(start.plus_ms(-3_600_000 - profile.dice.fork(1).below(0, 1 << 32) as i64));
-        let encoder = encoder(profile, boot, world.scenario().longest_flow() as u16);
+        let encoder = encoder(profile, boot, world.scenario().active_timeout(profile.flow_ms) as u16);
         let link = Link { dice: profile.dice.fork(2), datagrams: 0 };
         Self {
             id,
             sampler: Sampler::new(id, start),
-            outlet: Outlet { router: id, start, encoder, link, flush_at: None },
+            outlet: Outlet { router: id, start, encoder, link, sampling: profile.sampling, flush_at: None },
             cache: VecDeque::new(),
             played: Played { router: id, start, slots: 0..0, dropped: Vec::new() },
             exported_through: start,
@@ -175,7 +196,7 @@ impl Router {
         ledger: &mut Ledger,
         batch: &mut Batch,
     ) {
-        let (spec, profile) = (&world.scenario().routers, &world.routers[self.id as usize]);
+        let profile = &world.routers[self.id as usize];
         let step_ms = now.ms_since(std::mem::replace(&mut self.polled_at, now)).max(1);
         if step_ms > BACKLOG_MAX_MS {
             let (first, skipped) = (self.played.slots.end, ((step_ms - BACKLOG_MAX_MS) / SLOT_MS) as u32);
@@ -188,8 +209,7 @@ impl Router {
         }
         if now >= self.announce_at {
             self.announce_at = now.plus_ms(ANNOUNCE_EVERY_MS);
-            let Outlet { link, encoder, .. } = &mut self.outlet;
-            link.send(spec, batch, |out| encoder.announce(now.plus_ms(profile.clock_error_ms), out));
+            self.outlet.announce(world, now, batch);
         }
         let through = now.plus_ms(-profile.lag_ms).min(self.exported_through.plus_ms(CATCH_UP * step_ms));
         self.exported_through = through;

@@ -20,6 +20,8 @@ pub(crate) struct Sample {
     pub(crate) packet: Packet,
     /// The sampled packets that it holds.
     pub(crate) packets: u32,
+    /// Each stands for this many.
+    pub(crate) sampling: u32,
     pub(crate) start: Time,
     pub(crate) end: Time,
 }

@@ -25,6 +25,7 @@ pub(crate) const SLOT_MS: i64 = 4;
 /// What a router may sample in one second of the scenario.
 struct PlannedSecond {
     number: i64,
+    sampling: u32,
     candidates: Arc<Candidates>,
     /// How many samples the candidates have in a slot together. `None` if there are none.
     count: Option<Poisson<f64>>,
@@ -33,8 +34,9 @@ struct PlannedSecond {
 impl PlannedSecond {
     fn of(world: &World, router: u32, number: i64) -> Self {
         let candidates = world.candidates.get(world.floods(), (router, world.routers.len()), number);
-        let samples_a_pps = SLOT_MS as f64 / 1000.0 / f64::from(world.sampling_of(router));
-        Self { number, count: Poisson::new(candidates.pps * samples_a_pps).ok(), candidates }
+        let sampling = world.routers[router as usize].sampling_in(number);
+        let samples_a_pps = SLOT_MS as f64 / 1000.0 / f64::from(sampling);
+        Self { number, sampling, count: Poisson::new(candidates.pps * samples_a_pps).ok(), candidates }
     }
 }
 
@@ -71,14 +73,16 @@ impl Sampler {
             self.second.get_or_insert_with(|| PlannedSecond::of(world, self.router, elapsed_ms / 1000));
         let mut rng = SmallRng::seed_from_u64(dice.bits(0));
         let all = background + second.count.map_or(0, |count| count.sample(&mut rng) as u64);
+        let sampling = second.sampling;
         let has_flows = profile.format != Format::Sflow;
-        let long_below = if has_flows && spec.flow_ms > 0 { (spec.long_share * 65536.0) as u32 } else { 0 };
+        let long_below =
+            if has_flows && profile.flow_ms > 0 { (profile.long_share * 65536.0) as u32 } else { 0 };
         let extra_packets = if has_flows { spec.packets_most - 1 } else { 0 };
         for left in (1..=all).rev() {
             let (choice, noise, shape) =
                 (dice.bits(3 * left), dice.bits(3 * left + 1), dice.bits(3 * left + 2));
             let is_long = u32::from(shape as u16) < long_below;
-            let length_ms = if is_long { 1 + scaled((shape >> 16) as u16, spec.flow_ms) } else { 0 };
+            let length_ms = if is_long { 1 + scaled((shape >> 16) as u16, profile.flow_ms) } else { 0 };
             let is_background = ((choice >> 32) * left) >> 32 < self.hosts.len() as u64;
             let (origin, packet, packets, end) = if let Some(host) = self.hosts.pop_if(|_| is_background) {
                 let has_several = extra_packets > 0 && (shape >> 32) & 3 == 0;
@@ -94,7 +98,14 @@ impl Sampler {
                         if (sample_age_ms..flood.duration_ms).contains(&age_ms) {
                             let packet = flood.sampled_packet(age_ms, noise);
                             let start = now.plus_ms(-age_ms.min(length_ms.into()));
-                            each(&Sample { origin, packet, packets: flood.packets, start, end: now });
+                            each(&Sample {
+                                origin,
+                                packet,
+                                packets: flood.packets,
+                                sampling,
+                                start,
+                                end: now,
+                            });
                         }
                         continue;
                     }
@@ -104,7 +115,14 @@ impl Sampler {
                     SampleOrigin::Background => unreachable!("the background is no candidate"),
                 }
             };
-            each(&Sample { origin, packet, packets, start: end.plus_ms(-i64::from(length_ms)), end });
+            each(&Sample {
+                origin,
+                packet,
+                packets,
+                sampling,
+                start: end.plus_ms(-i64::from(length_ms)),
+                end,
+            });
         }
     }
 

@@ -4,6 +4,7 @@ use ipnet::{IpNet, Ipv4Net};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::ORDINARY;
+use crate::profile::CACHE_FLOW_MS;
 
 /// Why a scenario cannot be played.
 #[derive(Debug, thiserror::Error)]
@@ -36,6 +37,7 @@ pub struct Scenario {
     pub floods: Vec<FloodSpec>,
     #[serde(rename = "stall")]
     pub stalls: Vec<Stall>,
+    pub resampling: Option<Resampling>,
 }
 
 impl Default for Scenario {
@@ -49,6 +51,7 @@ impl Default for Scenario {
             routers: RouterSpec::default(),
             floods: Vec::new(),
             stalls: Vec::new(),
+            resampling: None,
         }
     }
 }
@@ -57,6 +60,8 @@ impl Default for Scenario {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ClusterSpec {
+    /// By default, three to twenty routers.
+    pub collectors: Option<u32>,
     /// By default, enough for the background.
     pub shards: Option<u32>,
     pub enforcers: u32,
@@ -65,11 +70,27 @@ pub struct ClusterSpec {
     pub budget: Option<u32>,
     /// The run fails if a controller takes more memory.
     pub controller_mib_most: Option<u32>,
+    /// The run fails if the 99th percentile of time to block is longer, for floods at twice their limit.
+    pub block_ms_most: Option<u32>,
+    /// The same for those that begin within 2 s of an outage.
+    pub block_near_outage_ms_most: Option<u32>,
+    /// Writers make so many joins, leaves and changes of limit.
+    pub changes_per_second: u32,
 }
 
 impl Default for ClusterSpec {
     fn default() -> Self {
-        Self { shards: None, enforcers: 2, dashboards: 0, budget: None, controller_mib_most: None }
+        Self {
+            collectors: None,
+            shards: None,
+            enforcers: 2,
+            dashboards: 0,
+            budget: None,
+            controller_mib_most: None,
+            block_ms_most: None,
+            block_near_outage_ms_most: None,
+            changes_per_second: 0,
+        }
     }
 }
 
@@ -92,6 +113,8 @@ pub struct NetworkSpec {
     pub limits_in_bits: bool,
     /// The share of customers with a part of their IPv4 prefix in another customer's row.
     pub nested_share: f64,
+    /// Each customer's prefixes hold eight more rows, four deep. Some are a neighbour's, and one is the largest customer's.
+    pub deep_rows: bool,
     /// The share of all records that goes to one broadband customer's /11.
     pub broadband_share: f64,
     /// Customers' prefixes lie far apart, not side by side.
@@ -109,6 +132,7 @@ impl Default for NetworkSpec {
             host_pps: Vec::new(),
             limits_in_bits: false,
             nested_share: 0.0,
+            deep_rows: false,
             broadband_share: 0.0,
             scattered: false,
         }
@@ -153,6 +177,8 @@ pub struct RouterSpec {
     pub flow_ms: u32,
     /// The share of flow records that are long. Evenly paced floods have none.
     pub long_share: f64,
+    /// The share of routers with a flow cache, where a fifth of the records last for up to a minute.
+    pub cache_share: f64,
     /// A quarter of the background's flow records hold several packets, up to this many.
     pub packets_most: u32,
     /// The share of datagrams that is sent twice.
@@ -161,6 +187,8 @@ pub struct RouterSpec {
     pub loss_share: f64,
     /// Each router exports to two collectors.
     pub dual_export: bool,
+    /// Only this share of them does, up to a half. They have even numbers, so the collectors pair up.
+    pub dual_share: f64,
     /// Routers sample before they filter, so blocked traffic is still exported.
     pub export_dropped: bool,
     /// Routers do not tell the enforcer what they drop.
@@ -183,10 +211,12 @@ impl Default for RouterSpec {
             late_ms: [100, 400],
             flow_ms: 0,
             long_share: 0.5,
+            cache_share: 0.0,
             packets_most: 1,
             duplicate_share: 0.0,
             loss_share: 0.0,
             dual_export: false,
+            dual_share: 0.0,
             export_dropped: false,
             hide_drops: false,
         }
@@ -245,11 +275,19 @@ pub enum VectorUse {
 pub struct FloodSpec {
     pub shape: Shape,
     pub count: u32,
+    /// So many begin each second from `start` until the run ends, in place of `count` and `start_within`.
+    pub per_second: Option<f64>,
+    /// The group comes again, on new targets, between so many seconds after each of its starts.
+    pub again_after: Option<[f64; 2]>,
+    /// A storm's victims lie anywhere in so many rows. Each must be stopped within 3 s, by a rule or a cover.
+    pub rows: Option<u32>,
+    /// It is a surge, which `routers.floods_included` leaves out.
+    pub on_top: bool,
     /// A target of your choice in the customers' space, in place of `shape`.
     pub target: Option<IpNet>,
     /// The rate, as a multiple of the target's limit.
     pub times_limit: f64,
-    /// Its share of `routers.records_per_second`, in place of `times_limit`.
+    /// The group's size as a multiple of `routers.records_per_second`, in place of `times_limit`.
     pub record_share: Option<f64>,
     /// The target has traffic of its own throughout, at a random share of its limit between these two.
     pub own_least: f64,
@@ -285,6 +323,10 @@ impl Default for FloodSpec {
         Self {
             shape: Shape::Host,
             count: 1,
+            per_second: None,
+            again_after: None,
+            rows: None,
+            on_top: false,
             target: None,
             times_limit: 2.0,
             record_share: None,
@@ -317,15 +359,31 @@ pub struct Stall {
     pub routers: u32,
 }
 
+/// The first `routers` routers sample at another rate for a while. Their background keeps its number of records.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Resampling {
+    pub start: u32,
+    pub seconds: u32,
+    pub routers: u32,
+    pub sampling: u32,
+}
+
 impl Scenario {
     /// Reads a scenario file's text. [`World::new`](crate::World::new) checks the values.
     pub fn parse(text: &str) -> Result<Self, ScenarioError> {
         Ok(toml::from_str(text)?)
     }
 
-    /// The longest flow record, in seconds. Routers announce it as their active timeout, unless it is zero.
+    /// The longest flow record, in seconds.
     pub fn longest_flow(&self) -> u32 {
-        self.floods.iter().map(|flood| flood.flow_seconds).fold(self.routers.flow_ms.div_ceil(1000), u32::max)
+        let cache_ms = if self.routers.cache_share > 0.0 { CACHE_FLOW_MS } else { 0 };
+        self.active_timeout(self.routers.flow_ms.max(cache_ms))
+    }
+
+    /// What a router announces, unless it is zero, if its background's flows last up to `flow_ms`.
+    pub(crate) fn active_timeout(&self, flow_ms: u32) -> u32 {
+        self.floods.iter().map(|flood| flood.flow_seconds).fold(flow_ms.div_ceil(1000), u32::max)
     }
 
     /// Makes the network `factor` times as large. Floods, enforcers and dashboards shrink with it, but do not
@@ -333,12 +391,20 @@ impl Scenario {
     pub fn scale(&mut self, factor: f64) {
         let grow = |count: &mut u32| *count = (f64::from(*count) * factor).ceil() as u32;
         let shrink = |count: &mut u32| *count = (f64::from(*count) * factor.min(1.0)).ceil() as u32;
-        let Self { cluster, network, routers, floods, stalls, .. } = self;
+        let Self { cluster, network, routers, floods, stalls, resampling, .. } = self;
         routers.records_per_second = (routers.records_per_second as f64 * factor) as u64;
         [&mut routers.count, &mut network.customers, &mut network.addresses].into_iter().for_each(grow);
         cluster.shards.iter_mut().chain(stalls.iter_mut().map(|stall| &mut stall.routers)).for_each(grow);
         [&mut cluster.enforcers, &mut cluster.dashboards].into_iter().for_each(shrink);
-        floods.iter_mut().for_each(|flood| shrink(&mut flood.count));
+        cluster.collectors.iter_mut().chain(resampling.iter_mut().map(|it| &mut it.routers)).for_each(grow);
+        for flood in floods.iter_mut() {
+            shrink(&mut flood.count);
+            flood.rows.iter_mut().for_each(shrink);
+            flood.routers.iter_mut().filter(|_| flood.on_top).for_each(grow);
+            flood.per_second.iter_mut().for_each(|rate| *rate *= factor.min(1.0));
+        }
+        // Such a storm is one only while the budget is short.
+        cluster.budget.iter_mut().filter(|_| floods.iter().any(|it| it.rows.is_some())).for_each(shrink);
     }
 
     pub(crate) fn check(&self) -> Result<(), ScenarioError> {
@@ -349,7 +415,10 @@ impl Scenario {
         require(time(self.seconds.into()), "seconds must be at most 10 million")?;
         require(self.cluster.dashboards <= 1000, "cluster.dashboards must be at most 1,000")?;
         require((1..=100_000).contains(&network.customers), "network.customers must be 1 to 100,000")?;
-        require((2..=50_000_000).contains(&network.addresses), "network.addresses must be 2 to 50 million")?;
+        require(
+            (2..=500_000_000).contains(&network.addresses),
+            "network.addresses must be 2 to 500 million",
+        )?;
         require(
             [network.ipv6_share, network.nested_share, network.broadband_share].into_iter().all(share),
             "network: ipv6_share, nested_share and broadband_share must be 0 to 1",
@@ -377,6 +446,18 @@ impl Scenario {
                 .all(share),
             "routers: duplicate_share, loss_share, late_share and long_share must be 0 to 1",
         )?;
+        require(
+            share(routers.cache_share) && share(2.0 * routers.dual_share),
+            "routers: cache_share must be 0 to 1, and dual_share 0 to 0.5",
+        )?;
+        require(self.cluster.changes_per_second <= 100, "cluster.changes_per_second must be at most 100")?;
+        require(
+            self.resampling.is_none_or(|it| {
+                let is_random = |flood: &FloodSpec| flood.pacing == Pacing::Random && flood.flow_seconds == 0;
+                (1..1 << 14).contains(&it.sampling) && self.floods.iter().all(is_random)
+            }),
+            "resampling needs a rate from 1 to 16,383, and floods that are sampled at random",
+        )?;
         require(routers.late_ms[0] <= routers.late_ms[1], "routers.late_ms must give the least first")?;
         require(routers.flow_ms <= 3_600_000, "routers.flow_ms must be at most an hour")?;
         require((1..=100).contains(&routers.packets_most), "routers.packets_most must be 1 to 100")?;
@@ -392,8 +473,20 @@ impl Scenario {
             )?;
             require(flood.count <= 100_000, "flood.count must be at most 100,000")?;
             require(
-                share(flood.own_most) && flood.record_share.is_none_or(|it| it > 0.0 && share(it)),
-                "flood: own_most must be 0 to 1, and record_share above 0 and at most 1",
+                share(flood.own_most) && flood.record_share.is_none_or(|it| it > 0.0 && it <= 10.0),
+                "flood: own_most must be 0 to 1, and record_share above 0 and at most 10",
+            )?;
+            require(
+                flood.per_second.is_none_or(|it| (0.0..=1000.0).contains(&it) && flood.target.is_none()),
+                "flood.per_second must be 0 to 1,000, with no target",
+            )?;
+            require(
+                flood.again_after.is_none_or(|[least, most]| 1.0 <= least && least <= most && time(most)),
+                "flood.again_after needs two times of a second or more, the least first",
+            )?;
+            require(
+                flood.rows.is_none_or(|rows| rows > 0 && flood.shape == Shape::Storm),
+                "flood.rows must be above 0, and is for storms",
             )?;
             require(
                 (0.0..=flood.own_most).contains(&flood.own_least),

@@ -103,6 +103,17 @@ impl Shared {
     }
 }
 
+/// What a sender's routers drop.
+pub struct DropCounters(Arc<Shared>);
+
+impl DropCounters {
+    /// What each block dropped since the last call, on the wire.
+    pub fn take(&self) -> BTreeMap<IpNet, Volume> {
+        let drops = std::mem::take(&mut self.0.edge().drops);
+        add_up(drops.into_iter().flatten())
+    }
+}
+
 /// Routers that are exporting. Dropping it stops them.
 pub struct Sender {
     shared: Arc<Shared>,
@@ -120,9 +131,10 @@ impl Sender {
         collectors: &[SocketAddr],
     ) -> io::Result<Self> {
         let mut sender = Self { shared: Arc::default(), threads: Vec::new() };
-        let threads = threads_for(world, routers);
-        for (number, routers) in routers.chunks(routers.len().div_ceil(threads).max(1)).enumerate() {
-            let mut routers = routers.to_vec();
+        let (threads, hides_drops) = (threads_for(world, routers), world.scenario().routers.hide_drops);
+        // They are dealt round, since a surge comes through the first of them.
+        for number in 0..threads.min(routers.len()) {
+            let mut routers = Vec::from_iter(routers.iter().copied().skip(number).step_by(threads));
             routers.sort_unstable();
             let sockets = routers.iter().map(|router| connect(world, *router, from, collectors));
             let sockets = sockets.collect::<io::Result<Vec<_>>>()?;
@@ -131,7 +143,9 @@ impl Sender {
             // Threads tick out of step, as routers do.
             let phase = TICK * number as u32 / threads as u32;
             let thread = thread::Builder::new().name(format!("routers-{number}"));
-            sender.threads.push(thread.spawn(move || play(generator, &sockets, start, phase, &shared))?);
+            sender
+                .threads
+                .push(thread.spawn(move || play(generator, &sockets, start, phase, hides_drops, &shared))?);
         }
         Ok(sender)
     }
@@ -144,10 +158,8 @@ impl Sender {
         }
     }
 
-    /// What each block dropped since the last call, on the wire.
-    pub fn take_drops(&self) -> BTreeMap<IpNet, Volume> {
-        let drops = std::mem::take(&mut self.shared.edge().drops);
-        add_up(drops.into_iter().flatten())
+    pub fn drops(&self) -> DropCounters {
+        DropCounters(self.shared.clone())
     }
 
     /// Whether every router has played the whole scenario.
@@ -180,8 +192,8 @@ fn threads_for(world: &World, routers: &[u32]) -> usize {
     let records = world.peak_rate() as f64 / f64::from(spec.count);
     let a_datagram =
         |router: &u32| if world.routers[*router as usize].format == Format::Sflow { 7.0 } else { 25.0 };
-    let copies = if spec.dual_export { 2.0 } else { 1.0 };
-    let datagrams: f64 = routers.iter().map(|router| copies * records / a_datagram(router)).sum();
+    let copies = |router: &u32| if world.routers[*router as usize].is_dual { 2.0 } else { 1.0 };
+    let datagrams: f64 = routers.iter().map(|router| copies(router) * records / a_datagram(router)).sum();
     ((datagrams / DATAGRAMS_A_THREAD).ceil() as usize).max(1)
 }
 
@@ -205,6 +217,7 @@ fn play(
     sockets: &[Vec<UdpSocket>],
     start: Time,
     phase: Duration,
+    hides_drops: bool,
     shared: &Shared,
 ) -> (Truth, Pace) {
     let (mut pace, mut drops) = (Pace::default(), Vec::new());
@@ -234,7 +247,7 @@ fn play(
         }
         if pace.ticks % DROPS_EVERY_TICKS == 0 {
             drops.push(generator.take_loose_drops());
-            drops.retain(|drops| !drops.is_empty());
+            drops.retain(|drops| !drops.is_empty() && !hides_drops);
             _ = shared.edge.try_lock().map(|mut edge| edge.drops.append(&mut drops));
         }
     }

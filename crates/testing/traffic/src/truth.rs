@@ -21,6 +21,8 @@ use crate::flood::{Flood, FloodRun};
 use crate::sample::Sample;
 use crate::sampler::{EDGE_MS, SLOT_MS, Sampler};
 
+const ALL_TIME: Range<Time> = Time(0)..Time(i64::MAX / 2);
+
 /// The range in which a true count lies. The ends differ only by records near a window's edge.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Bounds {
@@ -121,7 +123,7 @@ impl Truth {
             let mut totals = Totals::default();
             let played = self.played.iter().skip(part).step_by(threads);
             let runs = self.runs.iter().skip(part).step_by(threads);
-            replay(world, played, runs, Time(0)..Time(i64::MAX), |sample, count| totals.add(sample, count));
+            replay(world, played, runs, ALL_TIME, |sample, count| totals.add(sample, count));
             totals.finish()
         };
         let mut totals = BTreeMap::<Epoch, Bounds>::new();
@@ -137,7 +139,7 @@ impl Truth {
     /// The times and loads of the samples of a flood's victim's own traffic: those that were exported, and those that were dropped.
     pub fn own_samples(&self, world: &World, flood: &Flood) -> [Vec<(Time, f64)>; 2] {
         let mut own = [Vec::new(), Vec::new()];
-        replay_slots(world, self.played.iter(), Time(0)..Time(i64::MAX), |sample, count, is_dropped| {
+        replay_slots(world, self.played.iter(), ALL_TIME, |sample, count, is_dropped| {
             if flood.target.contains(&sample.packet.dst) {
                 own[usize::from(is_dropped)].push((sample.end, flood.limit.load(count.volume())));
             }
@@ -150,7 +152,7 @@ impl Truth {
         let mut tally = WindowTruth::default();
         let mut protocols = [Bounds::default(); Protocol::ALL.len()];
         // The end of a background flow may lie up to two margins before its slot.
-        let reach_ms = 3 * EDGE_MS + SLOT_MS + i64::from(world.scenario().routers.flow_ms);
+        let reach_ms = 3 * EDGE_MS + SLOT_MS;
         let during = Time::start_of(epoch).plus_ms(-EDGE_MS)..Time::start_of(epoch + 1).plus_ms(reach_ms);
         let touches = |(first, last): (Epoch, Epoch)| (first..=last).contains(&epoch);
         let runs = self.runs.iter().filter(|run| touches(windows_of(run.start, run.end)));
@@ -167,7 +169,7 @@ impl Truth {
     }
 }
 
-/// Calls `each` with the exported records of `runs`, and of those slots of `played` that lie in `during`.
+/// Calls `each` with the exported records of `runs`, and of those slots of `played` whose flows may lie in `during`.
 fn replay<'a>(
     world: &World,
     played: impl Iterator<Item = &'a Played>,
@@ -195,10 +197,10 @@ fn replay_slots<'a>(
 ) {
     for Played { router, start, slots, dropped } in played {
         let (profile, mut sampler) = (&world.routers[*router as usize], Sampler::new(*router, *start));
-        for slot in slots.clone() {
-            if !during.contains(&sampler.time_of(slot)) {
-                continue;
-            }
+        let slot_at = |at: Time| {
+            ((at.ms_since(*start) + SLOT_MS - 1) / SLOT_MS).clamp(slots.start.into(), slots.end.into()) as u32
+        };
+        for slot in slot_at(during.start)..slot_at(during.end.plus_ms(profile.flow_ms.into())) {
             let mut position = 0;
             sampler.play(world, slot, |sample| {
                 each(sample, profile.count(sample), dropped.binary_search(&(slot, position)).is_ok());

@@ -14,10 +14,11 @@ use crate::catalog::{Catalog, ORDINARY};
 use crate::flood::Flood;
 use crate::mix::Mix;
 use crate::network::{Background, Network, Rates};
-use crate::profile::Profile;
+use crate::profile::{CACHE_FLOW_MS, CACHE_LONG_SHARE, Profile};
 use crate::random::Dice;
 use crate::sampler::SLOT_MS;
 use crate::scenario::{FloodSpec, Format, Scenario, ScenarioError, Shape, require};
+use crate::schedule;
 use crate::sizing::Sizing;
 
 /// Where `floods_included` holds, the rate is the mean from this second on, when the routers are known.
@@ -43,8 +44,9 @@ pub struct World {
 
 impl World {
     /// A world with customers of its own, whose limits fit the scenario.
-    pub fn new(scenario: Scenario) -> Result<Self, ScenarioError> {
+    pub fn new(mut scenario: Scenario) -> Result<Self, ScenarioError> {
         scenario.check()?;
+        schedule::expand(&mut scenario)?;
         let (dice, spec) = (Dice::new(scenario.seed), &scenario.network);
         let routers = profiles(&scenario, dice.fork(1));
         let host_pps = match &spec.host_pps[..] {
@@ -54,7 +56,7 @@ impl World {
         let mut network =
             Network::new(spec, Sizing::new(&scenario.routers, &routers), host_pps, dice.fork(2))?;
         let ipv6_share = spec.ipv6_share.min(ipv6_capable_share(&routers));
-        let targets = aim(&scenario, |shape, dice| network.pick_target(shape, dice.unit(0) < ipv6_share))?;
+        let targets = aim(&scenario, |spec, dice| network.pick_target(spec, dice.unit(0) < ipv6_share))?;
         let customers_at = |rates| {
             let mut rows = network.rows(rates);
             for Limits { host, subnet, prefix, .. } in
@@ -70,7 +72,7 @@ impl World {
         let mut rate = all;
         if scenario.routers.floods_included {
             let floods = floods(&scenario, &targets, &customers_at(Rates::default()), &routers)?;
-            let included = floods.iter().filter(|flood| flood.shape != Shape::Storm);
+            let included = floods.iter().filter(|flood| flood.shape != Shape::Storm && !flood.on_top);
             rate -= included.map(|flood| mean_records_per_second(flood, &scenario)).sum::<f64>();
             require(rate >= 0.0, "the floods alone are more than routers.records_per_second")?;
         }
@@ -83,8 +85,9 @@ impl World {
     }
 
     /// A world over given customers. The scenario's background rate is lowered until it is innocent.
-    pub fn with_customers(scenario: Scenario, customers: Customers) -> Result<Self, ScenarioError> {
+    pub fn with_customers(mut scenario: Scenario, customers: Customers) -> Result<Self, ScenarioError> {
         scenario.check()?;
+        schedule::expand(&mut scenario)?;
         require(!customers.rows().is_empty(), "the customer file has no rows")?;
         let dice = Dice::new(scenario.seed);
         let routers = profiles(&scenario, dice.fork(1));
@@ -94,7 +97,7 @@ impl World {
             (Sizing::new(&scenario.routers, &routers), scenario.routers.records_per_second);
         let rate = borrowed::innocent_rate(&customers, &background, ipv6_share, &sizing, wanted) as f64;
         let rates = Rates { v4: rate * (1.0 - ipv6_share), v6: rate * ipv6_share, broadband: 0.0 };
-        let targets = aim(&scenario, |shape, dice| borrowed::pick_target(&customers, shape, dice))?;
+        let targets = aim(&scenario, |spec, dice| borrowed::pick_target(&customers, spec.shape, dice))?;
         Self::assemble(scenario, background, rates, customers, routers, &targets)
     }
 
@@ -167,7 +170,7 @@ impl World {
 
     /// The collectors, of `collectors` in all, to which a router exports.
     pub fn collectors_of(&self, router: u32, collectors: usize) -> impl Iterator<Item = usize> + use<> {
-        let copies = if self.scenario.routers.dual_export { collectors.min(2) } else { 1 };
+        let copies = if self.routers[router as usize].is_dual { collectors.min(2) } else { 1 };
         (0..copies).map(move |copy| (router as usize + copy) % collectors)
     }
 
@@ -232,6 +235,10 @@ fn profiles(scenario: &Scenario, dice: Dice) -> Vec<Profile> {
             address,
             format,
             sampling: spec.sampling[turn(router, spec.sampling.len(), dice.fork(2 << 32))],
+            resampling: scenario.resampling.filter(|it| router < it.routers as usize),
+            flow_ms: spec.flow_ms,
+            long_share: spec.long_share,
+            is_dual: spec.dual_export || (router % 2 == 0 && own.fork(7).unit(0) < 2.0 * spec.dual_share),
             clock_error_ms: error_ms as i64 * if ahead { 1 } else { -1 },
             lag_ms: if format == Format::Sflow { 0 } else { spec.export_lag_ms.into() },
             dice: own,
@@ -242,8 +249,12 @@ fn profiles(scenario: &Scenario, dice: Dice) -> Vec<Profile> {
     let mut with_flows: Vec<_> = routers.iter_mut().filter(|router| router.format != Format::Sflow).collect();
     dice.fork(3 << 32).shuffle(&mut with_flows);
     let [least, most] = spec.late_ms.map(u64::from);
-    for router in with_flows.into_iter().take((f64::from(spec.count) * spec.late_share).round() as usize) {
+    let part = |share: f64| (f64::from(spec.count) * share).round() as usize;
+    for router in with_flows.iter_mut().take(part(spec.late_share)) {
         router.lag_ms += (least + router.dice.fork(6).below(0, most - least + 1)) as i64;
+    }
+    for router in with_flows.iter_mut().rev().take(part(spec.cache_share)) {
+        (router.flow_ms, router.long_share) = (CACHE_FLOW_MS, CACHE_LONG_SHARE);
     }
     routers
 }
@@ -262,11 +273,11 @@ pub(crate) fn each_flood(scenario: &Scenario) -> impl Iterator<Item = (&FloodSpe
 /// Each flood's target: the one that the scenario names, or else one from `pick`.
 fn aim(
     scenario: &Scenario,
-    mut pick: impl FnMut(Shape, Dice) -> Result<IpNet, ScenarioError>,
+    mut pick: impl FnMut(&FloodSpec, Dice) -> Result<IpNet, ScenarioError>,
 ) -> Result<Vec<IpNet>, ScenarioError> {
     let aim = |(spec, dice): (&FloodSpec, Dice)| match spec.target {
         Some(target) => Ok(target.trunc()),
-        None => pick(spec.shape, dice.fork(2)),
+        None => pick(spec, dice.fork(2)),
     };
     each_flood(scenario).map(aim).collect()
 }

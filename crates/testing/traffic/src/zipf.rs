@@ -41,6 +41,16 @@ impl Zipf {
         ((start + offset) >> FRACTION_BITS) as usize
     }
 
+    /// The share of all draws that these ranks would have among `ranks` in all, which must be more.
+    pub(crate) fn share_among(&self, ranks: u32) -> f64 {
+        const STEP: f64 = 1.001;
+        let own = (self.starts[1 << QUANTILE_BITS] >> FRACTION_BITS) as f64;
+        let steps = std::iter::successors(Some(own), |rank| Some(rank * STEP));
+        let rest = steps.take_while(|rank| *rank < f64::from(ranks));
+        let rest: f64 = rest.map(|rank| rank.powf(-self.exponent) * rank * (STEP - 1.0)).sum();
+        self.total_weight / (self.total_weight + rest)
+    }
+
     /// A rank's share of all draws.
     pub(crate) fn share(&self, rank: usize) -> f64 {
         (rank as f64 + 1.0).powf(-self.exponent) / self.total_weight

@@ -415,3 +415,43 @@ fn every_shipped_scenario_makes_a_world() {
     let floods = scenarios.map(|path| world(&std::fs::read_to_string(path).unwrap()).floods().len());
     assert!(floods.min().unwrap() > 0);
 }
+
+#[test]
+fn routers_that_change_their_rate_state_it_and_the_truth_follows() {
+    let world = world(
+        "seconds = 3
+         resampling = { start = 1, seconds = 1, routers = 4, sampling = 4000 }
+         routers = { count = 8, records_per_second = 8000, cache_share = 0.25 }
+         flood = [{ start = 0, times_limit = 50 }]",
+    );
+    let played = play_all(&world);
+    let received = receive(&world, &played);
+    assert_eq!(received.iter().map(|received| received.count).sum::<Count>(), played.truth.exported());
+    let flood_in = |second| {
+        let its =
+            to(&received, world.floods()[0].target).filter(|it| it.at.epoch() == START.epoch() + second);
+        its.map(|it| it.count).sum::<Count>()
+    };
+    let ratio = |unit: fn(Count) -> u64| unit(flood_in(1)) as f64 / unit(flood_in(2)) as f64;
+    assert!((0.9..1.1).contains(&ratio(|it| it.packets)) && (0.55..0.7).contains(&ratio(|it| it.records)));
+}
+
+#[test]
+fn the_tier_1_has_deep_rows_pulses_that_move_and_a_surge_through_few_routers() {
+    let mut scenario = Scenario::parse(include_str!("../../../../scenarios/tier-1.toml")).unwrap();
+    scenario.scale(0.01);
+    let world = World::new(scenario).unwrap();
+    let customers = world.customers();
+    assert!((5000..5300).contains(&customers.rows().len()), "{}", customers.rows().len());
+    assert_eq!(customers.rows().iter().filter(|row| row.customer == "largest").count(), 500);
+    let depth = |inner: IpNet| customers.rows().iter().filter(|row| row.prefix.contains(&inner)).count();
+    assert_eq!(depth("10.0.4.64/26".parse().unwrap()), 4);
+
+    let pulses = Vec::from_iter(world.floods().iter().filter(|flood| flood.is_pulse));
+    let victims = BTreeSet::from_iter(pulses.iter().map(|flood| flood.target));
+    assert!(pulses.len() >= 200 && victims.len() == pulses.len());
+    assert_eq!(BTreeSet::from_iter(victims.iter().map(|it| customers.covering(*it))).len(), 5);
+    assert!(world.floods().iter().filter(|flood| flood.on_top).all(|flood| flood.routers() == [0, 1]));
+    assert!((600_000..750_000).contains(&world.peak_rate()), "{}", world.peak_rate());
+    assert_eq!(World::new(world.scenario().clone()).unwrap().scenario(), world.scenario());
+}

@@ -18,7 +18,7 @@ use crate::report::{BlockScore, FloodKind, FloodOutcome};
 use crate::wrong::{Kind, Wrong};
 use crate::{Outage, Sighting};
 
-const BLOCK_WITHIN_MS: i64 = 3000;
+pub(super) const BLOCK_WITHIN_MS: i64 = 3000;
 /// Sixty quiet seconds, of which the first may hold the flood's faint end.
 const HOLD_MS: i64 = 59_000;
 /// How far the cluster's true time may be from our clock.
@@ -32,7 +32,7 @@ pub(super) fn judge(
     outages: &[Outage],
     wrong: &mut Wrong,
 ) -> (Vec<FloodOutcome>, BlockScore) {
-    let sightings = seen.sightings.iter().map(|sighting| (&*sighting.rule_id, sighting)).collect();
+    let sightings = seen.sightings.iter().rev().map(|sighting| (&*sighting.rule_id, sighting)).collect();
     let end = start.plus_ms(i64::from(world.scenario().seconds) * 1000);
     let mut judge =
         Judge { truth, seen, outages, start, sightings, end, score: BlockScore::default(), wrong };
@@ -53,8 +53,8 @@ pub(super) fn judge(
     (judge.score.storm_victims, judge.score.storm_covered) =
         (storm.len(), covered.collect::<BTreeSet<_>>().len());
     // The last tenth of the budget is not for them.
-    let has_room =
-        world.scenario().cluster.budget.is_some_and(|it| world.floods().len() <= (it - it / 10) as usize);
+    let fits = |budget: u32| world.floods().len() <= (budget - budget / 10) as usize;
+    let has_room = world.scenario().cluster.budget.is_some_and(fits) && !storm.iter().any(|it| it.is_pulse);
     for (number, flood) in
         world.floods().iter().enumerate().filter(|(_, it)| has_room && it.shape == Shape::Storm)
     {
@@ -94,6 +94,22 @@ pub(super) fn judge(
 
 fn first_installed(rule: &Rule) -> Time {
     rule.installed_at.values().copied().min().unwrap_or(Time(i64::MAX))
+}
+
+/// When the last edge installed a rule, leaving out those that did so as they came back from an outage
+/// which began before the block was `due`, or which wiped them.
+pub(super) fn reached_all_reachable(
+    rule: &Rule,
+    due: Time,
+    seen: &Observations,
+    outages: &[Outage],
+) -> Option<Time> {
+    let was_away = |position: u32, at: Time| {
+        let mut met =
+            outages.iter().filter(|it| it.touches(at) && (it.from <= due || (it.wiped && it.from <= at)));
+        met.any(|outage| outage.enforcers.contains(&seen.enforcers[position as usize]))
+    };
+    rule.installed_at.iter().filter(|(position, at)| !was_away(**position, **at)).map(|(_, at)| *at).max()
 }
 
 fn kind_of(flood: &Flood) -> FloodKind {
@@ -189,9 +205,8 @@ impl Judge<'_> {
     fn victim(&mut self, number: usize, flood: &Flood, rules: &[(&str, &Rule)]) {
         let target = flood.target;
         let onset = self.truth.course(number).map_or(self.start.plus_ms(flood.start_ms), |it| it.onset());
-        let everywhere = |rule: &Rule| {
-            rule.acknowledged_at.is_some() && rule.installed_at.len() == self.seen.enforcers.len()
-        };
+        let everywhere =
+            |rule: &Rule| rule.acknowledged_at.is_some() && rule.edges() == self.seen.enforcers.len();
         let took_ms = match rules {
             [(id, rule)] if everywhere(rule) => {
                 let installed = rule.installed_at.values().max().zip(self.widening_ms(flood, id, rule));
@@ -210,18 +225,6 @@ impl Judge<'_> {
                 format!("the storm's flood on {target} was not stopped by one rule at every edge"),
             ),
         }
-    }
-
-    /// When the last edge installed a rule, leaving out those that did so as they came back from an outage
-    /// which began before the block was `due`.
-    fn reached_all_reachable(&self, rule: &Rule, due: Time) -> Option<Time> {
-        let was_away = |position: u32, at: Time| {
-            let name = &self.seen.enforcers[position as usize];
-            self.outages
-                .iter()
-                .any(|outage| outage.from <= due && outage.touches(at) && outage.enforcers.contains(name))
-        };
-        rule.installed_at.iter().filter(|(position, at)| !was_away(**position, **at)).map(|(_, at)| *at).max()
     }
 
     /// How much longer than its installation a rule took to stop its flood. `None` if some edge's never did.
@@ -274,10 +277,10 @@ impl Judge<'_> {
         let widening_ms = rule.and_then(|(id, rule)| self.widening_ms(flood, id, rule));
         let filter = rule.and_then(|(id, _)| self.filter(flood, id, owed_from == Some(onset)));
         let rule = rule.map(|(_, rule)| rule);
-        let everywhere = rule.filter(|rule| {
-            rule.acknowledged_at.is_some() && rule.installed_at.len() == self.seen.enforcers.len()
-        });
-        let installed_at = everywhere.and_then(|rule| self.reached_all_reachable(rule, due));
+        let everywhere =
+            rule.filter(|rule| rule.acknowledged_at.is_some() && rule.edges() == self.seen.enforcers.len());
+        let installed_at =
+            everywhere.and_then(|rule| reached_all_reachable(rule, due, self.seen, self.outages));
         let blocked_at = installed_at.zip(widening_ms).map(|(at, ms)| at.plus_ms(ms));
         let is_early = |rule: &Rule| {
             // The truth follows a randomly sampled flood only at first, and later it may well have crossed.
@@ -303,10 +306,8 @@ impl Judge<'_> {
             }
             (Some(rule), None, _) => {
                 self.score.missed += 1;
-                let (edges, listed) = (
-                    rule.installed_at.len(),
-                    if rule.acknowledged_at.is_some() { "listed" } else { "never listed" },
-                );
+                let (edges, listed) =
+                    (rule.edges(), if rule.acknowledged_at.is_some() { "listed" } else { "never listed" });
                 self.wrong.add(
                     Kind::NotEverywhere,
                     format!("the rule for {target} was {listed}, and reached {edges} edges"),

@@ -2,6 +2,8 @@
 
 mod blocks;
 mod counts;
+mod goals;
+mod pulses;
 #[cfg(test)]
 mod tests;
 
@@ -21,10 +23,12 @@ use crate::{Outage, Recording};
 
 /// `world` is that of the recording's scenario.
 pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result<Report> {
-    let Recording { scenario, start, truth, pace, observations } = recording;
+    let Recording { scenario, start, truth, pace, observations, .. } = recording;
     let seen = observations.as_ref().context("none of the recordings is from `floodwall bench`")?;
     let mut wrong = Wrong::default();
-    let (floods, blocks) = blocks::judge(world, *start, truth, seen, outages, &mut wrong);
+    let (floods, mut blocks) = blocks::judge(world, *start, truth, seen, outages, &mut wrong);
+    pulses::judge((world, *start, truth), seen, outages, &mut blocks, &mut wrong);
+    let [twice_near_outage_ms, twice_ms] = goals::blocks(&scenario.cluster, &floods, outages, &mut wrong);
     let totals = truth.totals(world);
     let counts = counts::judge(world, recording, &totals, seen, outages, &mut wrong);
 
@@ -68,6 +72,9 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
         lag_ms: Spread::of(blocked().filter_map(|(flood, ms)| Some(ms - flood.ideal_ms? as f64))),
         block_near_fault_ms: near(&seen.faults),
         block_in_outages_ms: outages.iter().map(during).collect(),
+        twice_ms,
+        twice_near_outage_ms,
+        change_ms: goals::changes(&seen.changes, &mut wrong),
         dashboard_ms: Spread::of(seen.dashboard_ms.iter().copied()),
         dashboard_failures: seen.dashboard_failures,
         breakdown_ms: took_ms(false),

@@ -9,6 +9,7 @@ use ipnet::IpNet;
 use super::judge;
 use crate::recording::{Observations, Rule};
 use crate::windows::{Answer, Lack, Question, Row, Status, Window};
+use crate::wrong::Kind;
 use crate::{Outage, Recording, Report, Sighting};
 
 const START: Time = Time(1_800_000_000_000);
@@ -37,11 +38,25 @@ fn add_rule(seen: &mut Observations, target: IpNet, at: Time) {
             acknowledged_at: Some(at),
             detected_at: Some(at),
             installed_at,
+            between: 0,
             matches: vec![udp.clone()],
         },
     );
     let (matched, appeared) = (vec![(at, udp)], at.plus_ms(-50)..at.plus_ms(50));
     seen.sightings.push(Sighting { rule_id, target, matched, installed_at: at, appeared, removed_at: None });
+}
+
+fn cut(from: Time, to: Time) -> Outage {
+    let enforcers = vec!["far".into()];
+    Outage {
+        what: "a cut".into(),
+        from,
+        to,
+        enforcers,
+        stops_answers: false,
+        wiped: false,
+        export_left: None,
+    }
 }
 
 fn first_rule(seen: &mut Observations) -> &mut Rule {
@@ -62,7 +77,16 @@ fn judged_despite(outages: &[Outage], spoil: impl FnOnce(&mut Observations, &Wor
 }
 
 fn judged_at(pace: Pace, outages: &[Outage], spoil: impl FnOnce(&mut Observations, &World)) -> Report {
-    let world = Arc::new(World::new(Scenario::parse(SCENARIO).unwrap()).unwrap());
+    judged_in(SCENARIO, pace, outages, spoil)
+}
+
+fn judged_in(
+    scenario: &str,
+    pace: Pace,
+    outages: &[Outage],
+    spoil: impl FnOnce(&mut Observations, &World),
+) -> Report {
+    let world = Arc::new(World::new(Scenario::parse(scenario).unwrap()).unwrap());
     let mut generator = Generator::new(world.clone(), START, 0..16);
     (0..13_010).step_by(5).for_each(|ms| generator.tick(START.plus_ms(ms), |_| {}));
     let truth = generator.take_truth();
@@ -89,8 +113,9 @@ fn judged_at(pace: Pace, outages: &[Outage], spoil: impl FnOnce(&mut Observation
     }
     spoil(&mut seen, &world);
     let scenario = world.scenario().clone();
-    judge(&world, &Recording { scenario, start: START, truth, pace, observations: Some(seen) }, outages)
-        .unwrap()
+    let recording =
+        Recording { observations: Some(seen), ..Recording::of_routers(scenario, START, truth, pace) };
+    judge(&world, &recording, outages).unwrap()
 }
 
 #[track_caller]
@@ -218,8 +243,7 @@ fn a_partial_window_may_be_low_but_not_high() {
 #[test]
 fn an_outage_excuses_only_its_own_edges_and_only_until_they_should_have_caught_up() {
     let (from, to) = (START.plus_ms(6000), START.plus_ms(20_000));
-    let outage =
-        [Outage { what: "a cut".into(), from, to, enforcers: vec!["far".into()], stops_answers: true }];
+    let outage = [Outage { stops_answers: true, ..cut(from, to) }];
     let installed = |edge: u32, ms: i64| {
         judged_despite(&outage, |seen, _| _ = first_rule(seen).installed_at.insert(edge, START.plus_ms(ms)))
     };
@@ -239,8 +263,7 @@ fn an_outage_excuses_only_its_own_edges_and_only_until_they_should_have_caught_u
 #[test]
 fn an_outage_excuses_no_block_that_was_overdue_before_it_and_no_silence_that_it_did_not_cause() {
     let (from, to) = (START.plus_ms(15_000), START.plus_ms(20_000));
-    let outage =
-        [Outage { what: "a cut".into(), from, to, enforcers: vec!["far".into()], stops_answers: false }];
+    let outage = [cut(from, to)];
     let passes = |spoil: fn(&mut Observations)| judged_despite(&outage, |seen, _| spoil(seen)).passed();
     assert!(passes(|_| ()));
     assert!(!passes(|seen| _ = first_rule(seen).installed_at.insert(1, START.plus_ms(21_000))));
@@ -272,4 +295,78 @@ fn a_stall_may_move_records_to_the_next_partial_window_but_not_double_them() {
         })
     };
     assert_eq!([[2, 15], [10, 15]].map(|tenths| with_tenths(tenths).passed()), [true, false]);
+}
+
+/// The kinds of wrong answer where a storm's row has these covers, each from one moment to another.
+fn pulse_under(covers: &[(i64, Option<i64>)], spoil: fn(&mut Observations)) -> Vec<Kind> {
+    let scenario = SCENARIO.replace("count = 12", "count = 12, rows = 1");
+    let report = judged_in(&scenario, Pace::default(), &[], |seen, world| {
+        let row = world.customers().rows().iter().find(|row| row.customer == "wide-0").unwrap();
+        for (from_ms, to_ms) in covers {
+            add_rule(seen, row.prefix, START.plus_ms(*from_ms));
+            seen.sightings.last_mut().unwrap().removed_at = to_ms.map(|ms| START.plus_ms(ms));
+        }
+        spoil(seen);
+    });
+    report.wrong.counts.into_keys().collect()
+}
+
+#[test]
+fn a_pulse_must_be_stopped_in_time_everywhere_and_without_a_gap() {
+    fn cover(seen: &mut Observations) -> &mut Rule {
+        seen.rules.get_mut("rule-1").unwrap()
+    }
+    assert_eq!(pulse_under(&[(8000, None)], |_| ()), []);
+    assert_eq!(pulse_under(&[(9500, Some(11_000)), (11_000, None)], |_| ()), []);
+    assert_eq!(pulse_under(&[(9500, Some(11_000)), (11_001, None)], |_| ()), [Kind::Lapsed]);
+    assert_eq!(pulse_under(&[(7000, Some(8000))], |_| ()), [Kind::StormMissed]);
+    assert_eq!(pulse_under(&[(12_200, None)], |_| ()), [Kind::StormLate]);
+    let slow_edge = |seen: &mut Observations| _ = cover(seen).installed_at.insert(1, START.plus_ms(12_200));
+    assert_eq!(pulse_under(&[(9500, None)], slow_edge), [Kind::StormLate]);
+    assert_eq!(
+        pulse_under(&[(9500, None)], |seen| _ = cover(seen).installed_at.remove(&1)),
+        [Kind::NotEverywhere]
+    );
+    assert_eq!(
+        pulse_under(&[(9500, None)], |seen| seen.sightings[1].matched[0].1 = matches("tcp")),
+        [Kind::StormMissed]
+    );
+}
+
+#[test]
+fn a_scenarios_goals_hold_for_floods_at_twice_the_limit_in_what_an_outage_left() {
+    let passes = |near_ms: u32, far_ms: u32, outages: &[Outage]| {
+        let goals =
+            format!("cluster = {{ block_near_outage_ms_most = {near_ms}, block_ms_most = {far_ms} }}");
+        judged_in(&format!("{goals}{SCENARIO}"), Pace::default(), outages, |_, _| ()).passed()
+    };
+    let outage = |export_left| [Outage { export_left, ..cut(START.plus_ms(6000), START.plus_ms(6500)) }];
+    assert_eq!([passes(0, 557, &[]), passes(557, 556, &[])], [true, false]);
+    assert_eq!([passes(550, 0, &outage(None)), passes(549, 900, &outage(None))], [true, false]);
+    assert!(passes(0, 0, &outage(Some(0.8))));
+}
+
+#[test]
+fn a_change_that_is_slow_refused_or_lost_fails() {
+    let change = |ms: Option<i64>| (START, ms.map(|ms| START.plus_ms(ms)));
+    assert!(judged(|seen, _| seen.changes.in_force.push(change(Some(10_000)))).passed());
+    assert_caught("into force", |seen, _| seen.changes.in_force.push(change(Some(10_001))));
+    assert_caught("into force", |seen, _| seen.changes.in_force.push(change(None)));
+    assert_caught("acknowledged change", |seen, _| seen.changes.lost.push("it is gone".into()));
+}
+
+#[test]
+fn machines_that_each_listed_their_own_edges_join_into_one_rule() {
+    let part = |edges: std::ops::Range<u32>, observations| {
+        let mut rule = Rule::new("10.0.0.1/32".parse().unwrap());
+        rule.installed_at.extend(edges.map(|edge| (edge, START.plus_ms((edge * 7 % 10).into()))));
+        rule.condense();
+        let routers = Recording::of_routers(Scenario::default(), START, Default::default(), Pace::default());
+        Recording { swept: [("rule".to_owned(), rule)].into(), observations, ..routers }
+    };
+    let mut all = part(1..5, None);
+    all.join(part(0..1, Some(Observations::default()))).unwrap();
+    all.join(part(5..10, None)).unwrap();
+    let rule = &all.observations.unwrap().rules["rule"];
+    assert_eq!((rule.edges(), rule.installed_at.values().max()), (10, Some(&START.plus_ms(9))));
 }

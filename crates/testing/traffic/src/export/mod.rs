@@ -50,6 +50,9 @@ pub(crate) trait Encoder: Send {
     /// Appends the datagram being built, which is not empty, to `out`, and starts another.
     fn finish(&mut self, now: Time, out: &mut Vec<u8>);
 
+    /// Changes the rate that it states. No datagram is being built.
+    fn set_sampling(&mut self, sampling: u32);
+
     /// Appends a datagram of templates and options to `out`, if the format has them.
     fn announce(&mut self, _now: Time, _out: &mut Vec<u8>) {}
 }

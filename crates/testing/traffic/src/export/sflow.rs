@@ -20,6 +20,8 @@ pub(super) struct Sflow {
     boot: Boot,
     datagrams_sent: u32,
     samples_taken: u32,
+    /// The packets that they were taken from.
+    pool: u32,
     samples: Vec<u8>,
     waiting: u32,
     /// A sample has no time but its datagram's, so a datagram holds samples of one moment.
@@ -34,6 +36,7 @@ impl Sflow {
             boot,
             datagrams_sent: 0,
             samples_taken: 0,
+            pool: 0,
             samples: Vec::new(),
             waiting: 0,
             sampled_at: Time::default(),
@@ -75,6 +78,10 @@ fn put_headers(out: &mut Vec<u8>, packet: &Packet) {
 }
 
 impl Encoder for Sflow {
+    fn set_sampling(&mut self, sampling: u32) {
+        self.sampling = sampling;
+    }
+
     fn try_add(&mut self, record: &Record<'_>) -> bool {
         let packet = record.packet;
         let captured = CAPTURE_MAX.min(packet.frame_len() - CHECKSUM_LEN);
@@ -86,7 +93,8 @@ impl Encoder for Sflow {
         self.sampled_at = record.end;
         self.waiting += 1;
         self.samples_taken = self.samples_taken.wrapping_add(1);
-        let (len, pool, drops) = (len as u32, self.samples_taken.wrapping_mul(self.sampling), 0);
+        self.pool = self.pool.wrapping_add(self.sampling);
+        let (len, pool, drops) = (len as u32, self.pool, 0);
         let out = &mut self.samples;
         put_words(out, &[1, len - 8, self.samples_taken, INPUT_INTERFACE, self.sampling, pool, drops]);
         put_words(out, &[INPUT_INTERFACE, OUTPUT_INTERFACE, 1]);

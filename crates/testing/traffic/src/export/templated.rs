@@ -93,6 +93,10 @@ fn big_endian(words: &[u16]) -> Vec<u8> {
 }
 
 impl Encoder for Templated {
+    fn set_sampling(&mut self, sampling: u32) {
+        self.sampling = sampling;
+    }
+
     fn try_add(&mut self, record: &Record<'_>) -> bool {
         let packet = record.packet;
         let used = OVERHEAD_MAX + self.sets[0].len() + self.sets[1].len();

@@ -24,6 +24,10 @@ impl V5 {
 }
 
 impl Encoder for V5 {
+    fn set_sampling(&mut self, sampling: u32) {
+        self.sampling = sampling as u16;
+    }
+
     fn try_add(&mut self, record: &Record<'_>) -> bool {
         let packet = record.packet;
         let IpAddr::V4(dst) = packet.dst else { unreachable!("the world gives v5 routers no IPv6") };
