@@ -29,6 +29,12 @@ A first version of that kept eight routers on one table linked, since a feed's o
 
 An independent check then got known copies blocked of which one lacks a record in ten. They share no series, so only single records uphold their link, and with 17 senders every record is a repeat. The link lapsed for lack of evidence. It now stays while most records are repeats that both have, unless the pair is known to share series. Such windows are complete only where the two have had 16 records in one order, since two routers with those senders look the same.
 
+That had a price, which another check found. Copies that were filtered, or whose replicas restarted, may become two routers with the same 17 or 40 senders. They then still counted once, and 1.8 times the limit was not blocked in 41 s.
+
+What tells the two apart is order, since a filter keeps the order of what it passes. Each such feed now sends a byte for each record (`dual/trails.rs`). The link stays while a passage of 24 records of one is in the other, in order, and among about as many records as that has in the same time. It ends when eight passages in a row are missing both ways, each weighed by the chance that loss would have spared it. Runs of three or four records were considered and not built: a filter that takes every second record leaves none, and at a high rate all of them repeat. Records that only one router has were rejected too, since the same few senders need have none.
+
+The flood is now blocked 2.9 s after the copies part if one lacked a record in ten, 4.5 s after if it lacked every second one, and 4.8 s after if all replicas restarted at that moment. Copies that were never filtered take 1.9 s. A pair whose order differed while single records still proved it copies is not judged by order.
+
 The tests are those on turns, tables and filters in `replays.rs`.
 
 ## What remains
@@ -37,4 +43,4 @@ An sFlow agent that follows another router through one list of senders, 300 ms l
 
 Copies whose senders have taken turns from the start add up for as long as they do. They send the bytes of two routers that carry those senders, whose flood is owed a block. `a_copy_with_another_address_and_format_and_no_times_equals_a_second_router_with_the_same_senders` compares them.
 
-Keeping a filtered copy linked has a price, which an independent check found. Copies that were filtered, or whose replicas restarted, may become two routers with the same 17 or 40 senders. They then still count once, in partial windows, and 1.8 times the limit was not blocked in 41 s. Without that change it was blocked in 2 s. That holds even where three records in eight are at one router only, which could tell the two apart, since `keep_moot` forgets that evidence whenever most records are common. The change stays, since a filtering replicator is likelier than copies that turn into routers. No fix has been tried.
+Order cannot tell a second router with the same few senders from a filtered copy if it has under about a fifth of the first one's records, or if one of the two loses over a few datagrams in a hundred, which makes the evidence slow. They then count once, in partial windows.

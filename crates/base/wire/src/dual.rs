@@ -24,6 +24,9 @@ pub const MOST_PRINTS: usize = 10 * PRINTS;
 /// The print of a record with no times has this bit. Other packets of the same flow have the same print.
 pub const UNTIMED: u32 = 1;
 
+/// This bit of a byte in [`Clues::trail`] gives the record's family. A router may send each family in datagrams of its own.
+pub const IS_IPV6: u8 = 1;
+
 /// When some datagrams were sent. Both ends are included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stretch {
@@ -102,6 +105,8 @@ pub struct Clues {
     pub series: Vec<(u64, Stamp)>,
     /// Of single records among several senders, less their times, in ascending order. One that came twice is here twice.
     pub singles: Vec<(u64, Stamp)>,
+    /// A byte of each record's hash, in their order, or nothing unless a replica has asked. See [`Shared::wants_trail`].
+    pub trail: Vec<u8>,
 }
 
 /// What a header shows of whether its kin come from the same machine.
@@ -136,6 +141,8 @@ pub struct Shared {
     pub is_spare: bool,
     /// A copy may give its times in another way, so its prints must leave them out.
     pub omits_times: bool,
+    /// It shares no series with a copy, so only the order of its records may show that it still is one.
+    pub wants_trail: bool,
 }
 
 /// What else a copy would have in common with a record, or with the last of a series.

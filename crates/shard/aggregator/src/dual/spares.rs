@@ -164,6 +164,7 @@ mod tests {
             run: None,
             series: Vec::new(),
             singles: Vec::new(),
+            trail: Vec::new(),
         };
         let alarm =
             Alarm { clues: vec![clues], spare: Vec::from_iter(is_spare.then_some(1)), ..Alarm::default() };

@@ -329,6 +329,7 @@ fn finds_a_copy_among_400_routers(late: u64, lasts: u64, one_in: u64) -> bool {
                 run: None,
                 series: hashes.map(|hash| (hash, Stamp::Unix(then as u32 * 1_000))).collect(),
                 singles: Vec::new(),
+                trail: Vec::new(),
             };
             links.add(
                 Feed::new(source, 0),
@@ -371,6 +372,7 @@ fn tick_of(source: u64, router: u64, (ms, late): (i64, i64)) -> Clues {
         run: None,
         series: [0, 1].map(|nth| (hash(nth), Stamp::Unix((ms - late) as u32))).into(),
         singles: Vec::new(),
+        trail: Vec::new(),
     }
 }
 
@@ -442,6 +444,7 @@ fn order_does_not_link_two_feeds_that_have_had_one_series_at_different_times() {
                 run: None,
                 series: vec![(hash, stamp)],
                 singles: Vec::new(),
+                trail: Vec::new(),
             };
             links.add(feed, &clues, (|_| true, |_| None), Instant(0));
         }

@@ -242,6 +242,7 @@ impl Collector {
             run: None,
             series: Vec::new(),
             singles: Vec::new(),
+            trail: Vec::new(),
         });
         self.forwarder.poll_alarms(self.env.clock.instant(), now, |shard, mut alarm| {
             alarm.clues.extend(clues.iter().cloned());

@@ -124,6 +124,7 @@ fn a_busy_collectors_first_signs_count_by_half_if_all_of_its_routers_have_anothe
             run: None,
             series: Vec::new(),
             singles: Vec::new(),
+            trail: Vec::new(),
         });
         detector.handle_time(START);
         detector.handle_alarm(0, &alarm, None);
