@@ -6,12 +6,15 @@
 
 use floodwall_model::chance;
 
+use crate::measure::Load;
 use crate::surprise;
 
 /// The share of the usual traffic that matches may hit with no such proof.
 pub(crate) const CHEAP: f32 = 0.15;
 /// The log-likelihood ratio for a span that is one of many, and for one that is tested only once.
 const NEEDED: [f32; 2] = [11.0, 6.0];
+/// The same for a span that has one start, and is tested as it grows.
+const IN_TRIAL: f32 = 8.0;
 /// A limit that is worth less needs less in proportion, since its floods have the same deadline and fewer samples.
 const FULL_WORTH: f32 = 100.0;
 
@@ -36,6 +39,13 @@ impl Burden {
         let innocent = (room - 1.0 + chance::protected_load(self.worth.into()) as f32).max(room / 2.0);
         let needed = NEEDED[usize::from(self.is_one_try)] * (self.worth / FULL_WORTH).min(1.0);
         load >= room && surprise(samples, load, innocent) >= needed
+    }
+
+    /// The same for all that has passed in a flood's `nth` trial. Each needs more, so that all their chances of error have a small sum.
+    pub(crate) fn is_met_in_trial(self, load: Load, nth: u16) -> bool {
+        let innocent = chance::protected_load(self.worth.into()) as f32;
+        load.mean >= 1.0
+            && surprise(load.samples(), load.mean, innocent) >= IN_TRIAL + 2.0 * f32::from(nth).ln()
     }
 }
 

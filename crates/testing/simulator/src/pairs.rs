@@ -341,8 +341,7 @@ fn a_leak_whose_samples_understate_it_is_stopped_within_3_s() {
 
 /// The floods of `scenarios/carrier.toml` that change. An earlier match often hits a half of their last vector.
 #[test]
-#[should_panic(expected = "from_ms: 8000")]
-fn known_issue_a_flood_whose_new_vector_is_hit_in_part_is_stopped_within_3_s() {
+fn a_flood_whose_new_vector_is_hit_in_part_is_stopped_within_3_s() {
     let text = "seconds = 36
         network = { customers = 40, addresses = 2000, host_pps = [200_000, 300_000] }
         routers = { count = 6, records_per_second = 300, formats = ['ipfix', 'v9', 'sflow'], sampling = [500, 1000, 2000, 4096], clock_spread_ms = 300, late_share = 0.1, export_dropped = true }

@@ -86,12 +86,23 @@ impl Shard {
             per_second * f64::from(RATE),
             during,
         );
+        self.shape_from(first, mix);
+    }
+
+    fn shape_from(&mut self, first: usize, mix: &[Kind]) {
         for (_, sample) in &mut self.samples[first..] {
             let kind = draw(mix, &mut self.random);
             let headers = kind.headers(&mut self.random);
             sample.class = Class::of(kind.protocol, headers.src_port.unwrap_or(0), kind.flags, false);
             (sample.shape, sample.bytes) = (headers.into(), headers.length.unwrap().into());
         }
+    }
+
+    /// The same for the victim, evenly paced.
+    pub(crate) fn pace(&mut self, mix: &[Kind], per_second: i64, during: Range<i64>) {
+        let first = self.samples.len();
+        self.send(&victim(), Class::Udp, per_second, during);
+        self.shape_from(first, mix);
     }
 
     /// The same as unsampled flows of ten seconds, which a cache exports as they end. Each keeps its ports, and gives a mean length.
