@@ -270,7 +270,7 @@ impl Downlink {
     }
 
     fn tell(&self, roles: &[Role], message: &Message) {
-        self.env.net.broadcast(roles.iter().flat_map(|role| self.env.net.connected(*role)), message);
+        self.env.net.broadcast_roles(roles, message);
     }
 
     fn report(&mut self) {

@@ -44,6 +44,8 @@ pub(crate) struct Pace {
     nodes: u32,
     /// The least time between the leader's commits, however few the nodes are.
     pub(crate) least_gap: Duration,
+    /// The same for the edges. A follower waits only half as long again, since an edge may have lost the leader.
+    pub(crate) calm_gap: Duration,
     /// The version of the rule set that they were last sent.
     pub(crate) published: Option<u64>,
     written_at: Option<Instant>,
@@ -79,6 +81,7 @@ impl Pace {
         });
         let commit_gap =
             (commit_gap * self.nodes).max(self.least_gap.mul_f64(commit_gap.div_duration_f64(COMMIT_GAP)));
+        let commit_gap = commit_gap.max(if hold.is_zero() { self.calm_gap } else { self.calm_gap * 3 / 2 });
         let committed =
             (version > self.published).then(|| self.published_at.map_or(now, |at| at + commit_gap));
         Some(provisional.into_iter().chain(committed).min()?.max(after(self.written_at, GAP)))

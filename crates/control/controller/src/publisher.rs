@@ -15,6 +15,9 @@ const WATCHERS: &[Role] = &[Role::Aggregator, Role::Collector];
 const WATCHER_COST: usize = 8;
 /// For the same reason it gets this long between changes for each rule, which is a second for 100,000.
 const WATCHER_GAP: Duration = Duration::from_micros(10);
+/// The time between writes that bring the edges only commits: for each edge, and at most. An edge takes a provisional
+/// filter for overdue after a second.
+const EDGE_GAP: (Duration, Duration) = (Duration::from_millis(4), Duration::from_millis(400));
 
 #[derive(Default)]
 pub(crate) struct Writes {
@@ -36,6 +39,7 @@ impl Publisher {
         let count =
             |roles: &[Role]| plan.members.iter().filter(|member| roles.contains(&member.role)).count();
         self.edges.set_nodes(count(EDGES));
+        self.edges.calm_gap = (EDGE_GAP.0 * count(EDGES) as u32).min(EDGE_GAP.1);
         self.watchers.set_nodes(count(WATCHERS) * WATCHER_COST);
     }
 

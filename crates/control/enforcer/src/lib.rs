@@ -16,6 +16,7 @@ mod meter;
 mod metrics;
 mod pollers;
 mod provisional;
+mod saver;
 mod store;
 mod wanted;
 

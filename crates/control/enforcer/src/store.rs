@@ -1,13 +1,15 @@
 //! The last committed set, on disk, so that the edge keeps its rules while no controller answers; and the
 //! settings of the real edge that the enforcer is bound to, and the pollers that post its counters.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodwall_config::edge::Settings;
 use floodwall_model::{Filter, Lineage, Time};
 use floodwall_node::{Disk, DiskError, Offloaded, ReopeningDatabase, stamp};
 use floodwall_wire::veto::Vetoes;
-use redb::{Database, ReadableDatabase, TableDefinition, TableError, WriteTransaction};
+use ipnet::IpNet;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError, WriteTransaction};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +17,8 @@ use crate::pollers::Roster;
 
 pub(crate) const FORMAT: u32 = 4;
 const SAVED: Table = TableDefinition::new("rules");
+/// What has changed since, in order.
+const CHANGES: TableDefinition<u64, &[u8]> = TableDefinition::new("changes");
 /// As JSON.
 const BINDING: Table = TableDefinition::new("binding");
 const POLLERS: Table = TableDefinition::new("pollers");
@@ -27,6 +31,13 @@ pub(crate) struct Saved {
     /// Each committed filter, and when this edge installed it, if it has.
     pub(crate) filters: Vec<(Filter, Option<Time>)>,
     pub(crate) vetoes: Vetoes,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Change {
+    /// Only the filters and vetoes that are new.
+    pub(crate) put: Saved,
+    pub(crate) removed: Vec<IpNet>,
 }
 
 #[derive(Clone)]
@@ -42,7 +53,7 @@ impl Store {
         let all = |database: &Database| {
             Ok((
                 stamp::read(database)?,
-                read(database, SAVED)?,
+                read_rules(database)?,
                 read_binding(database)?,
                 read(database, POLLERS)?,
             ))
@@ -66,6 +77,18 @@ impl Store {
         self.0.write(move |database| write_rules(database, &saved, lineage))
     }
 
+    /// The disk must have the set that it changes.
+    pub(crate) fn save_change(&self, change: Change) -> Offloaded<Result<(), DiskError>> {
+        self.0.write(move |database| {
+            let transaction = database.begin_write()?;
+            let mut changes = transaction.open_table(CHANGES)?;
+            let next = changes.last()?.map_or(0, |(last, _)| last.value() + 1);
+            changes.insert(next, &*encode(&change))?;
+            drop(changes);
+            Ok(transaction.commit()?)
+        })
+    }
+
     pub(crate) fn save_last(&self, saved: &Saved) -> Result<(), DiskError> {
         self.0.write_last(|database| write_rules(database, saved, self.1))
     }
@@ -80,28 +103,52 @@ impl Store {
     }
 }
 
+fn read_rules(database: &Database) -> Result<Option<Saved>, redb::Error> {
+    let Some(mut saved) = read::<Saved>(database, SAVED)? else { return Ok(None) };
+    let changes = match database.begin_read()?.open_table(CHANGES) {
+        Err(TableError::TableDoesNotExist(_)) => return Ok(Some(saved)),
+        table => table?,
+    };
+    let by_target = |filters: Vec<(Filter, _)>| filters.into_iter().map(|it| (it.0.target, it));
+    let mut filters = BTreeMap::from_iter(by_target(saved.filters));
+    for entry in changes.iter()? {
+        let Change { put, removed } = decode(entry?.1.value())?;
+        removed.iter().for_each(|target| drop(filters.remove(target)));
+        filters.extend(by_target(put.filters));
+        saved.vetoes.apply(put.vetoes);
+        saved.version = put.version;
+    }
+    Ok(Some(Saved { filters: filters.into_values().collect(), ..saved }))
+}
+
 fn read_binding(database: &Database) -> Result<Option<Settings>, redb::Error> {
     let Some(json) = read::<String>(database, BINDING)? else { return Ok(None) };
     serde_json::from_str(&json).map_err(|error| redb::Error::Corrupted(error.to_string()))
 }
 
 fn read<T: DeserializeOwned>(database: &Database, table: Table) -> Result<Option<T>, redb::Error> {
-    let bytes = match database.begin_read()?.open_table(table) {
-        Err(TableError::TableDoesNotExist(_)) => return Ok(None),
-        table => redb::ReadableTable::get(&table?, ())?.map(|bytes| bytes.value().to_vec()),
-    };
-    let saved = bytes.map(|bytes| postcard::from_bytes(&bytes)).transpose();
-    saved.map_err(|error| redb::Error::Corrupted(error.to_string()))
+    match database.begin_read()?.open_table(table) {
+        Err(TableError::TableDoesNotExist(_)) => Ok(None),
+        table => ReadableTable::get(&table?, ())?.map(|bytes| decode(bytes.value())).transpose(),
+    }
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, redb::Error> {
+    postcard::from_bytes(bytes).map_err(|error| redb::Error::Corrupted(error.to_string()))
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("all that is saved has a postcard form")
 }
 
 fn write_rules(database: &Database, saved: &Saved, lineage: Lineage) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
     stamp::write(&transaction, lineage)?;
+    transaction.delete_table(CHANGES)?;
     write(transaction, SAVED, saved)
 }
 
 fn write(transaction: WriteTransaction, table: Table, value: &impl Serialize) -> Result<(), redb::Error> {
-    let bytes = postcard::to_stdvec(value).expect("all that is saved has a postcard form");
-    transaction.open_table(table)?.insert((), &*bytes)?;
+    transaction.open_table(table)?.insert((), &*encode(value))?;
     Ok(transaction.commit()?)
 }

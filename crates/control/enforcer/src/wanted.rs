@@ -77,6 +77,8 @@ pub(crate) struct Wanted {
     /// The version of `committed`, once there is a set.
     version: Option<u64>,
     committed: ByTarget<Arc<Filter>>,
+    /// The targets on which it has changed since that was last asked. `None` if it has been replaced.
+    recommitted: Option<Vec<IpNet>>,
     vetoes: Vetoes,
     settled_at: Time,
     authority: Authority,
@@ -105,6 +107,7 @@ impl Wanted {
             is_retired: false,
             version: None,
             committed: ByTarget::default(),
+            recommitted: None,
             vetoes: Vetoes::default(),
             settled_at: Time::default(),
             authority: Authority::Saved,
@@ -271,6 +274,15 @@ impl Wanted {
         self.committed.values().map(|filter| &**filter)
     }
 
+    pub(crate) fn committed_on(&self, target: IpNet) -> Option<&Filter> {
+        self.committed.get(&target).map(|filter| &**filter)
+    }
+
+    /// The targets whose committed filters may have changed since the last call. `None` if any may have.
+    pub(crate) fn take_recommitted(&mut self) -> Option<Vec<IpNet>> {
+        self.recommitted.replace(Vec::new())
+    }
+
     /// The wanted filter that one at the edge stands for, and whether that is provisional.
     pub(crate) fn rule_of(&self, held: &Arc<Filter>) -> (Arc<Filter>, bool) {
         let cover = (!self.filters.contains_key(&held.target)).then(|| narrowest_cover(held, &self.filters));
@@ -311,6 +323,10 @@ impl Wanted {
 
     fn apply(&mut self, RuleUpdate { version, since, put, remove, vetoes, .. }: RuleUpdate) {
         (self.version, self.changed) = (Some(version), true);
+        self.recommitted.take_if(|it| since.is_none() || it.len() > self.committed.len());
+        if let Some(targets) = &mut self.recommitted {
+            targets.extend(put.iter().map(|it| it.target).chain(remove.iter().map(|it| it.target)));
+        }
         let mut ended = Vec::new();
         if since.is_none() {
             self.vetoes = Vetoes::default();

@@ -107,6 +107,8 @@ pub struct Mesh {
     /// still be able to learn the newer one from them.
     unlisted: Mutex<Vec<Member>>,
     links: RwLock<BTreeMap<NodeName, Arc<Link>>>,
+    /// The links that have a connection, by role and name.
+    connected: RwLock<BTreeMap<Role, BTreeMap<NodeName, Arc<Link>>>>,
     /// As of the last plan. `None` before the first.
     pub admitted: watch::Sender<Option<Admitted>>,
     /// That plan's version, or zero.
@@ -160,6 +162,7 @@ impl Mesh {
             configured: members,
             unlisted: Mutex::new(controllers),
             links: RwLock::default(),
+            connected: RwLock::default(),
             admitted: watch::Sender::default(),
             plan: AtomicU64::new(0),
             strangers: OnceLock::new(),
@@ -174,6 +177,7 @@ impl Mesh {
     pub fn stop(&self) {
         self.tasks.lock().unwrap().take();
         self.links.write().unwrap().clear();
+        self.connected.write().unwrap().clear();
     }
 
     /// Takes a connection that `peer` opened. It is dropped unless that is a member that dials this node.
@@ -272,17 +276,18 @@ impl Mesh {
     }
 
     pub(super) fn connected(&self, role: Role) -> Vec<NodeName> {
-        let wanted = |link: &Link| {
-            link.member.borrow().as_ref().is_some_and(|member| member.role == role)
-                && link.outbox.lock().unwrap().is_some()
+        self.connected.read().unwrap().get(&role).into_iter().flat_map(BTreeMap::keys).cloned().collect()
+    }
+
+    /// Sends in the urgent lane to every connected peer that has this role.
+    pub(super) fn broadcast(&self, role: Role, frame: &Frame) {
+        let connected = self.connected.read().unwrap();
+        let push = |link: &&Arc<Link>| {
+            link.outbox.lock().unwrap().as_mut().is_some_and(|outbox| outbox.push(Lane::Urgent, &frame.0))
         };
-        self.links
-            .read()
-            .unwrap()
-            .iter()
-            .filter(|(_, link)| wanted(link))
-            .map(|(name, _)| name.clone())
-            .collect()
+        let queued = connected.get(&role).into_iter().flat_map(BTreeMap::values).filter(push).count();
+        self.metrics.sent_messages.inc_by(queued as u64);
+        self.metrics.sent_bytes.inc_by((queued * frame.0.len()) as u64);
     }
 
     pub(super) fn set_members(self: &Arc<Self>, members: &[Member], plan: u64) {
@@ -377,9 +382,10 @@ impl Mesh {
         }
     }
 
-    async fn open(&self, link: &Link, peer: &Peer) {
+    async fn open(&self, link: &Arc<Link>, peer: &Peer) {
         tracing::debug!(peer = &*peer.name, "connected");
         *link.outbox.lock().unwrap() = Some(Outbox::new(message_limit(self.me.role)));
+        self.connected.write().unwrap().entry(peer.role).or_default().insert(peer.name.clone(), link.clone());
         self.metrics.peers.inc();
         for message in self.upgrades.handle_up(self.me.role, peer) {
             self.send(&peer.name, &Frame::new(&message), Lane::Urgent);
@@ -389,6 +395,7 @@ impl Mesh {
 
     async fn close(&self, link: &Link, peer: Peer, end: &End) {
         tracing::info!(peer = &*peer.name, cause = %end, "disconnected");
+        self.connected.write().unwrap().entry(peer.role).or_default().remove(&peer.name);
         *link.outbox.lock().unwrap() = None;
         self.metrics.peers.dec();
         self.upgrades.handle_down(&peer.name);

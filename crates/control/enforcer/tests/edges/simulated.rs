@@ -44,6 +44,25 @@ async fn with_every_controller_down_the_edge_keeps_its_rules_through_a_restart()
     assert_eq!(rig.handle.filters(), before);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_set_that_was_saved_change_by_change_comes_back_whole() {
+    let host = |number: u64| format!("10.0.9.{number}/32");
+    for changes in [1, 3, 30] {
+        let mut rig = Rig::start("kind = 'simulated'").await;
+        rig.install(1, &Vec::from_iter((0..40).map(|it| filter(&host(it), &[Class::Udp])))).await;
+        for version in 1..=changes {
+            wait_ms(1100).await;
+            let put = [filter(&host(100 + version), &[]), filter(&host(version + 1), &[])];
+            rig.change(version..version + 1, &put, &[&host(version)], Time::default());
+        }
+        wait_ms(1500).await;
+        let before = rig.handle.filters();
+        assert_eq!(before.len(), 40);
+        rig.restart(|world| world.isolate(ENFORCER)).await;
+        assert_eq!(rig.handle.filters(), before, "after {changes} changes");
+    }
+}
+
 /// The targets that the API lists.
 async fn listed(rig: &Rig) -> Vec<String> {
     let request = Request::get("/api/v1/filters").body(Body::empty()).unwrap();

@@ -61,7 +61,7 @@ impl Liveness {
     pub(super) fn poll_silent(&mut self, context: &mut Context<'_>) -> bool {
         while self.timer.as_mut().poll(context).is_ready() {
             let now = tick(self.origin);
-            let suspect_in = self.read_in + keepalive_ticks(self.peer) + SUSPECT_AFTER;
+            let suspect_in = self.suspect_in();
             // A verdict that is itself late follows a pause of this node.
             if self.is_suspect && self.timer.deadline().elapsed() < Duration::from_millis(TICK_MS) {
                 return true;
@@ -72,9 +72,32 @@ impl Liveness {
             }
             let next = suspect_in.min(self.wrote_in + keepalive_ticks(self.me));
             let next = if now > suspect_in { now + 2 } else { next.max(now + 1) };
-            self.timer.as_mut().reset(self.origin + Duration::from_millis(next * TICK_MS));
+            let due = self.start_of(next);
+            self.timer.as_mut().reset(due);
         }
         false
+    }
+
+    /// For a connection that is about to sleep. An enforcer has nothing else to wake for, so its timer is moved past the ticks
+    /// at which nothing is due any more. It must be made anew, since one that is only reset still wakes the runtime.
+    pub(super) fn postpone(&mut self, context: &mut Context<'_>) {
+        if self.me == Role::Enforcer && !self.is_suspect {
+            let due = self.start_of(self.suspect_in().min(self.wrote_in + keepalive_ticks(self.me)));
+            if due > self.timer.deadline() {
+                self.timer.set(tokio::time::sleep_until(due));
+                if self.timer.as_mut().poll(context).is_ready() {
+                    context.waker().wake_by_ref();
+                }
+            }
+        }
+    }
+
+    fn suspect_in(&self) -> u64 {
+        self.read_in + keepalive_ticks(self.peer) + SUSPECT_AFTER
+    }
+
+    fn start_of(&self, tick: u64) -> Instant {
+        self.origin + Duration::from_millis(tick * TICK_MS)
     }
 }
 
