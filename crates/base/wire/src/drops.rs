@@ -1,8 +1,7 @@
 //! What an edge has dropped, second by second.
 //!
 //! A controller takes each second of each edge once, and asks for those that it lacks, so a report that is lost, late or
-//! repeated changes no sum. Every amount is a plain sum over edges, so whatever stands between many edges and a controller
-//! can add their reports up and report as one.
+//! repeated changes no sum. Every amount is a plain sum over edges, so a replica can add many edges' reports up: see [`crate::sum`].
 
 use std::collections::BTreeSet;
 
@@ -18,7 +17,7 @@ pub const KEPT_SECONDS: Epoch = 170;
 /// A filter's counters are taken for this many seconds after it has gone, since they are read or posted late.
 pub const LINGER_SECONDS: Epoch = 2;
 
-/// One edge's second. Both lists are sorted by target, and a filter in neither dropped nothing.
+/// One edge's second. A filter in neither `filters` nor `uncounted` dropped nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Drops {
     pub epoch: Epoch,
@@ -47,6 +46,12 @@ impl Drops {
     /// Whether the counters are a kernel's own. They then hold IP packets, of which one may be many merged segments.
     pub fn is_kernels(&self) -> bool {
         self.is_measured && self.counting == Counting::Device
+    }
+
+    /// The same with no list that can name every filter.
+    pub fn head(&self) -> Self {
+        let (filters, uncounted, coarse) = Default::default();
+        Self { filters, uncounted, coarse, lacking: self.lacking.clone(), ..*self }
     }
 
     /// The part that bears on filters which no commit has followed yet.
@@ -96,6 +101,11 @@ impl Dropped {
     pub fn rate(&self) -> Volume {
         self.counters.iter().map(|counter| counter.rate).sum()
     }
+
+    /// The part of that which is no backlog.
+    pub fn sure_rate(&self) -> Volume {
+        self.counters.iter().map(|counter| counter.rate.less(counter.backlog)).sum()
+    }
 }
 
 /// All that a filter has dropped since its counters began. It is right even if some seconds never arrive.
@@ -106,6 +116,15 @@ pub struct Total {
     /// The second in which the counters began. They begin again with each life of the enforcer.
     pub since: Epoch,
     pub volume: Volume,
+    /// The most that it has surely dropped in a second.
+    pub peak: Volume,
+}
+
+impl Total {
+    /// In a large cluster most lines only name their rule, and the totals take turns.
+    pub fn withheld(rule: u16) -> Self {
+        Self { rule, ..Self::default() }
+    }
 }
 
 /// Tells apart the rules that follow one another on a target.

@@ -20,6 +20,8 @@ pub struct EdgeReport {
     pub lacks: Lacks,
     /// Set in the first report after a second has ended.
     pub drops: Option<Drops>,
+    /// `drops` has only what bears on provisional filters, and all of it goes through a replica.
+    pub are_drops_shared: bool,
     /// Why the edge does not hold what it should.
     pub trouble: Option<String>,
     /// Set while some filters do not fit the edge: how many rules do.

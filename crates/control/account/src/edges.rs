@@ -26,6 +26,8 @@ struct Edge {
     /// The recent seconds in which some controller was in touch with it, and the last one before those.
     met: RangeSet<Epoch>,
     asked_in: Epoch,
+    /// The last second that it has given to a replica.
+    shared: Option<Epoch>,
     /// It has said that its drops are only in the export.
     lacks_counters: bool,
     /// As in its newest report that had forgotten none, and that report's second.
@@ -197,12 +199,21 @@ impl Edges {
         self.rolls.get(&epoch).unwrap_or(&self.blank)
     }
 
-    /// Returns the edge's number, if it is a member and this second of it is new.
-    pub(crate) fn take(&mut self, name: &NodeName, drops: &Drops) -> Option<usize> {
-        let (number, _, edge) = self.by_name.get_full_mut(name)?;
-        if !self.blank.silent.contains(number) || edge.taken.contains(&drops.epoch) {
-            return None;
-        }
+    /// Returns the edges' numbers, if all are members and none has had this second taken.
+    pub(crate) fn take_all(&mut self, heads: &[(NodeName, Drops)]) -> Option<Vec<usize>> {
+        let (epoch, mut seen) = (heads.first()?.1.epoch, FixedBitSet::with_capacity(self.by_name.len()));
+        let number_of = |(name, head): &(NodeName, Drops)| {
+            let (number, _, edge) = self.by_name.get_full(name)?;
+            let is_new = head.epoch == epoch && !edge.taken.contains(&epoch) && !seen.put(number);
+            (is_new && self.blank.silent.contains(number)).then_some(number)
+        };
+        let numbers = heads.iter().map(number_of).collect::<Option<Vec<_>>>()?;
+        numbers.iter().zip(heads).for_each(|(number, (_, head))| self.take(*number, head));
+        Some(numbers)
+    }
+
+    fn take(&mut self, number: usize, drops: &Drops) {
+        let edge = &mut self.by_name[number];
         edge.taken.insert(drops.epoch..drops.epoch + 1);
         edge.met.insert(drops.epoch..drops.epoch + 1);
         edge.lacks_counters = drops.counting == Counting::OnlyExported;
@@ -214,7 +225,10 @@ impl Edges {
             roll.add(number, drops);
             roll.is_unmeasured |= !knows_pollers;
         }
-        Some(number)
+    }
+
+    pub(crate) fn handle_shared(&mut self, name: &NodeName, epoch: Epoch) {
+        self.by_name.get_mut(name).into_iter().for_each(|edge| edge.shared = Some(epoch));
     }
 
     pub(crate) fn lacks_counters(&self, edge: usize) -> bool {
@@ -223,8 +237,12 @@ impl Edges {
 
     pub(crate) fn poll_wanted(&mut self, name: &NodeName, now: Epoch) -> Option<RangeSet<Epoch>> {
         let edge = self.by_name.get_mut(name).filter(|edge| edge.asked_in != now)?;
-        let seconds = self.since.max(now - KEPT_SECONDS).max(edge.added_in.unwrap_or(Epoch::MIN))
-            ..edge.taken.last()?.end;
+        // The sums of its last two seconds may still be on their way, and need not come in order.
+        let end = match (edge.taken.last().map(|it| it.end), edge.shared) {
+            (taken, Some(shared)) if taken.is_none_or(|end| end <= shared + 1 + SLACK) => shared + 1 - SLACK,
+            (taken, _) => taken?,
+        };
+        let seconds = self.since.max(now - KEPT_SECONDS).max(edge.added_in.unwrap_or(Epoch::MIN))..end;
         let wanted: RangeSet<_> =
             Some(&seconds).filter(|it| !it.is_empty()).map(|it| edge.taken.gaps(it))?.collect();
         edge.asked_in = now;

@@ -55,7 +55,7 @@ pub(crate) struct Origin {
 }
 
 impl Counted {
-    fn add(&mut self, counter: &Counter, is_exported: bool) {
+    fn add(&mut self, (counter, count): &(Counter, u32), is_exported: bool) {
         self.added += counter.added;
         self.early += counter.early;
         self.rate += counter.rate;
@@ -65,7 +65,7 @@ impl Counted {
             self.backlog += counter.backlog;
             self.risen += counter.risen;
         }
-        self.counters += 1;
+        self.counters = self.counters.saturating_add(*count);
         if is_exported {
             self.exported += counter.rate;
         }
@@ -110,9 +110,10 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
+    /// Takes the sum of so many counters.
     pub(crate) fn count(
         &mut self,
-        counter: &Counter,
+        counted @ (counter, _): &(Counter, u32),
         place: Place,
         Origin { is_exported, is_kernels }: Origin,
     ) {
@@ -123,11 +124,11 @@ impl Entry {
             self.counted.push(new);
             self.counted.len() - 1
         });
-        self.counted[at].add(counter, is_exported);
+        self.counted[at].add(counted, is_exported);
         if let Some(mark) = counter.scope.ending.filter(|_| place == Place::OwnRow) {
             let at = self.ending.iter().position(|(known, it)| *known == mark && is_alike(it));
             let mut sum = at.map_or(new, |at| self.ending.remove(at).1);
-            sum.add(counter, is_exported);
+            sum.add(counted, is_exported);
             self.ending.push((mark, sum));
         }
     }

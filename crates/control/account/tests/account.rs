@@ -75,7 +75,7 @@ fn line(target: &str, scope: Scope, count: u64, total: u64) -> Dropped {
         risen: packets(count),
         early: Volume::ZERO,
     };
-    let total = Total { rule: rule_mark(target), since: 0, volume: packets(total) };
+    let total = Total { rule: rule_mark(target), since: 0, volume: packets(total), peak: Volume::ZERO };
     Dropped { target: net(target), is_provisional: false, total, counters: [counter].into() }
 }
 

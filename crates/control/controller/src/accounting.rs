@@ -8,11 +8,12 @@ use std::sync::{Arc, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use floodwall_account::Account;
-use floodwall_model::{Instant, NodeName, Plan};
+use floodwall_model::{Epoch, Instant, NodeName, Plan};
 use floodwall_rules::{Context, Counts};
 use floodwall_wire::Message;
 use floodwall_wire::drops::Drops;
 use floodwall_wire::reading::{Mark, Readings, exporter_mark};
+use floodwall_wire::sum::Sum;
 use ipnet::IpNet;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::{JoinSet, yield_now};
@@ -28,11 +29,16 @@ const LINES_AT_ONCE: usize = 2048;
 const MOST_WAITING: usize = 1 << 20;
 /// A reading takes as much room as this many lines of a report.
 const LINES_A_READING: usize = 3;
+/// So many of the totals in a sum take as much room as one line.
+const TOTALS_A_LINE: usize = 3;
 
 pub(crate) enum Input {
     Readings(NodeName, Readings),
     /// `None` if they were shed.
     Drops(NodeName, Option<Box<Drops>>),
+    /// The edge has given this second to a replica.
+    Shared(NodeName, Epoch),
+    Sum(Box<Sum>),
     /// A controller was last in touch with these edges at these moments, and has named all others.
     Met(NodeName, Vec<(NodeName, Instant)>),
     LostController(NodeName),
@@ -43,6 +49,11 @@ impl Input {
         match self {
             Self::Readings(_, readings) => 1 + LINES_A_READING * readings.readings.len(),
             Self::Drops(_, drops) => 1 + drops.as_ref().map_or(0, |it| it.filters.len() + it.uncounted.len()),
+            Self::Shared(..) => 1,
+            Self::Sum(sum) => {
+                let totals: usize = sum.lines.iter().map(|line| line.totals.len()).sum();
+                sum.edges.len() + sum.lines.len() + totals / TOTALS_A_LINE
+            }
             Self::Met(..) | Self::LostController(_) => 0,
         }
     }
@@ -72,8 +83,8 @@ impl Accountant {
         }
         self.shed.fetch_add(if waiting > MOST_WAITING { lines } else { lines - input.lines() }, Relaxed);
         match &mut input {
-            Input::Readings(..) if waiting > MOST_WAITING => return,
-            Input::Drops(..) if waiting > 2 * MOST_WAITING => return,
+            Input::Readings(..) | Input::Sum(_) if waiting > MOST_WAITING => return,
+            Input::Drops(..) | Input::Shared(..) if waiting > 2 * MOST_WAITING => return,
             // That the edge is in touch must still be known, since it may have got a filter.
             Input::Drops(_, drops) if waiting > MOST_WAITING => *drops = None,
             _ => {}
@@ -168,14 +179,14 @@ impl Task {
                 }
             }
             Input::Drops(edge, drops) => {
-                account.handle_contact(&edge, now.epoch() - 1);
                 drops.iter().for_each(|drops| account.handle_drops(&edge, drops));
-                if self.waiting.load(Relaxed) < MOST_WAITING / 2
-                    && let Some(seconds) = account.poll_wanted(&edge)
-                {
-                    net.send(&edge, &Message::WantDrops(seconds));
-                }
+                self.meet(&mut account, &edge, now.epoch());
             }
+            Input::Shared(edge, epoch) => {
+                account.handle_shared(&edge, epoch);
+                self.meet(&mut account, &edge, now.epoch());
+            }
+            Input::Sum(sum) => account.handle_sum(&sum),
             Input::Met(by, met) => {
                 for (edge, at) in met {
                     account
@@ -186,6 +197,16 @@ impl Task {
             Input::LostController(controller) => account.handle_controller(&controller, true),
         }
         Some(())
+    }
+
+    /// An edge has reported, and is asked for the seconds that have not come.
+    fn meet(&self, account: &mut Account, edge: &NodeName, now: Epoch) {
+        account.handle_contact(edge, now - 1);
+        if self.waiting.load(Relaxed) < MOST_WAITING / 2
+            && let Some(seconds) = account.poll_wanted(edge)
+        {
+            self.handle.0.net.send(edge, &Message::WantDrops(seconds));
+        }
     }
 
     /// Judges a few attacks, and returns whether none is left.

@@ -444,6 +444,13 @@ impl Driver {
             Event::Message(peer, Message::Drops(drops)) => {
                 self.accountant.send(Input::Drops(peer.name, Some(drops)))
             }
+            Event::Message(_, Message::Sum(mut sum)) => {
+                let others = std::mem::take(&mut sum.pass_to);
+                if !others.is_empty() {
+                    net.broadcast(others, &Message::Sum(sum.clone()));
+                }
+                self.accountant.send(Input::Sum(sum));
+            }
             Event::Up(_) | Event::Message(..) => {}
         }
     }
@@ -456,7 +463,9 @@ impl Driver {
     }
 
     fn take_report(&mut self, enforcer: NodeName, mut report: EdgeReport) {
-        if let Some(drops) = report.drops.take() {
+        if let Some(drops) = report.drops.as_ref().filter(|_| report.are_drops_shared) {
+            self.accountant.send(Input::Shared(enforcer.clone(), drops.epoch));
+        } else if let Some(drops) = report.drops.take() {
             report.drops = Some(drops.provisional());
             self.accountant.send(Input::Drops(enforcer.clone(), Some(Box::new(drops))));
         }

@@ -1,7 +1,8 @@
 //! The edge as seen from outside the node's event loop: by its HTTP API, or by a simulation.
 
+use std::borrow::Cow;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use axum::body::Bytes;
@@ -11,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use floodwall_model::{
-    Action, Class, Filter, Instant, JsonMatch, Mitigation, Protocol, RuleId, Time, Volume,
+    Action, Class, Filter, Instant, JsonMatch, Mitigation, NodeName, Protocol, RuleId, Time, Volume,
 };
 use floodwall_node::Clock;
 use floodwall_wire::drops::Scope;
@@ -39,6 +40,7 @@ pub struct Handle {
     /// A simulated edge has been given the current set since the start.
     pub(crate) is_current: watch::Sender<bool>,
     pub(crate) listed: Listed,
+    pub(crate) near: Arc<OnceLock<Vec<NodeName>>>,
 }
 
 /// A filter that the edge holds.
@@ -51,6 +53,11 @@ pub struct InstalledFilter {
 }
 
 impl Handle {
+    /// Names the replicas in the edge's site, which it prefers for adding up its reports. Call it before the node runs.
+    pub fn set_near(&self, replicas: Vec<NodeName>) {
+        _ = self.near.set(replicas);
+    }
+
     /// What the edge drops now, by target.
     pub fn filters(&self) -> Vec<InstalledFilter> {
         in_effect(&self.installed())
@@ -111,7 +118,7 @@ impl Handle {
                 .count()
                 > 0
         });
-        Some(known.inspect(|(_, dropped)| self.metrics.count_drops(*dropped)).count())
+        Some(self.metrics.count_drops(known.map(|(_, dropped)| dropped)))
     }
 
     /// Takes the rises in a back end's own counters, each of which covers a part of its filter.
@@ -119,7 +126,7 @@ impl Handle {
         let (mut installed, now, instant) = (self.installed(), self.clock.now(), self.clock.instant());
         let known =
             drops.into_iter().filter(|rise| installed.handle_drops(*rise, Source::default(), now, instant));
-        known.inspect(|(.., dropped)| self.metrics.count_drops(*dropped)).count()
+        self.metrics.count_drops(known.map(|(.., dropped)| dropped))
     }
 
     /// `/api/v1/filters` and `/api/v1/drops`. The caller adds the check of the token.
@@ -153,7 +160,7 @@ fn in_effect(installed: &Installed) -> Vec<InstalledFilter> {
         Some(InstalledFilter {
             filter,
             installed_at: entry.installed_at,
-            dropped: installed.counters.total(&entry.filter),
+            dropped: installed.counters.total(entry.filter.target),
         })
     });
     filters.collect()
@@ -214,8 +221,9 @@ async fn filters(State(handle): State<Handle>) -> Response {
 }
 
 #[derive(Deserialize)]
-struct DropsBody {
-    drops: Vec<DropBody>,
+struct DropsBody<'a> {
+    #[serde(borrow)]
+    drops: Vec<DropBody<'a>>,
     /// They are the scrubbing centre's counters, and not the routers'.
     #[serde(default)]
     scrubber: bool,
@@ -225,8 +233,9 @@ struct DropsBody {
 
 /// Scripts work amounts out as a rate times an interval, so they need not be whole.
 #[derive(Deserialize)]
-struct DropBody {
-    target: String,
+struct DropBody<'a> {
+    #[serde(borrow)]
+    target: Cow<'a, str>,
     packets: f64,
     bytes: f64,
 }

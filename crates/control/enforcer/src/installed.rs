@@ -9,6 +9,7 @@ use floodwall_policy as policy;
 use floodwall_wire::drops::{Drops, Scope};
 use floodwall_wire::edge::{Counting, EdgeReport, INSTALLATIONS, Lacks};
 use ipnet::IpNet;
+use smallvec::SmallVec;
 
 use crate::binding::Binding;
 use crate::counters::Counters;
@@ -30,6 +31,11 @@ impl Entry {
     fn new(filter: Arc<Filter>, installed_at: Time) -> Self {
         Self { carried: Some(filter.clone()), filter, installed_at }
     }
+
+    /// The target of the rule that it stands for.
+    fn rule_target(&self, wanted: &Wanted) -> IpNet {
+        wanted.cover_of(&self.filter).unwrap_or(&self.filter).target
+    }
 }
 
 /// The edge works, but lacks some filters.
@@ -45,6 +51,10 @@ pub(crate) struct Shortfall {
 #[derive(Debug, Default)]
 pub(crate) struct Installed {
     pub(crate) entries: BTreeMap<IpNet, Entry>,
+    /// The lengths that their targets have had.
+    lengths: BTreeSet<u8>,
+    /// The targets of those of which nothing is in effect.
+    uncarried: BTreeSet<IpNet>,
     /// The latest versions of the rule set that the edge has held, and since when. It holds the last.
     versions: VecDeque<(u64, Time)>,
     /// How many of them were installed since the last report.
@@ -100,16 +110,19 @@ impl Installed {
         now: Time,
     ) {
         for target in changed {
+            self.uncarried.remove(&target);
             match (filters.get(&target), self.entries.get_mut(&target)) {
                 (Some(filter), Some(entry)) if entry.filter.rule_id == filter.rule_id => {
+                    if !Arc::ptr_eq(&entry.filter, filter) {
+                        self.counters.handle_filter(filter);
+                    }
                     (entry.filter, entry.carried) = (filter.clone(), Some(filter.clone()))
                 }
                 (Some(filter), _) => self.insert(filter.clone(), now),
                 (None, _) => {
-                    // Its first drops may be posted only after it has gone.
                     self.entries
                         .remove(&target)
-                        .inspect(|gone| _ = self.counters.tally(&gone.filter, now.epoch()));
+                        .inspect(|gone| self.counters.handle_removal(&gone.filter, now.epoch()));
                 }
             }
         }
@@ -128,9 +141,11 @@ impl Installed {
         carried: impl Fn(&Arc<Filter>) -> Option<Arc<Filter>>,
         now: Time,
     ) {
-        for entry in self.entries.values_mut() {
+        self.uncarried.clear();
+        for (target, entry) in &mut self.entries {
             entry.carried = carried(&entry.filter);
             if entry.carried.is_none() {
+                self.uncarried.insert(*target);
                 entry.installed_at = now;
             }
         }
@@ -142,11 +157,25 @@ impl Installed {
     }
 
     pub(crate) fn insert(&mut self, filter: Arc<Filter>, installed_at: Time) {
-        self.entries.insert(filter.target, Entry::new(filter, installed_at));
+        self.lengths.insert(filter.target.prefix_len());
+        let old = self.entries.insert(filter.target, Entry::new(filter.clone(), installed_at));
+        old.inspect(|old| self.counters.handle_removal(&old.filter, installed_at.epoch()));
+        self.counters.handle_filter(&filter);
+    }
+
+    /// How many filters are in effect, wholly or in part.
+    pub(crate) fn carried_count(&self) -> usize {
+        self.entries.len() - self.uncarried.len()
+    }
+
+    /// The entries whose targets hold a prefix, the narrowest first.
+    fn around(&self, prefix: IpNet) -> impl Iterator<Item = &Entry> {
+        let lengths = self.lengths.range(..=prefix.prefix_len()).rev();
+        lengths.filter_map(move |length| self.entries.get(&IpNet::new_assert(prefix.addr(), *length).trunc()))
     }
 
     pub(crate) fn has_dropped(&self, target: IpNet) -> bool {
-        self.entries.get(&target).is_some_and(|entry| self.counters.total(&entry.filter) != Volume::ZERO)
+        self.counters.total(target) != Volume::ZERO
     }
 
     /// Returns whether the edge has a filter on the target, or had one a moment ago.
@@ -157,24 +186,24 @@ impl Installed {
         now: Time,
         instant: Instant,
     ) -> bool {
-        let held = self.entries.get(&rise.0).map(|entry| (&entry.filter, entry.installed_at));
+        let held = || self.entries.get(&rise.0).map(|entry| (&entry.filter, entry.installed_at));
         self.counters.add(rise, source, held, (now, instant))
     }
 
     /// The filters' counters that drops which are posted for a prefix belong in. Routers count by route, so it may be one of the
     /// pieces that a target was cut into, or a diversion's route around several targets.
-    pub(crate) fn counters_for(&self, of: Of, posted: IpNet) -> Vec<(IpNet, Scope)> {
+    pub(crate) fn counters_for(&self, of: Of, posted: IpNet) -> SmallVec<[(IpNet, Scope); 1]> {
+        if matches!(self.binding.settings, Settings::Simulated { .. }) {
+            return [(posted, Scope::WHOLE)].into();
+        }
         let is_cut_there = |filter: &Filter| {
             let mut holes = filter.except.iter();
             let is_piece = holes.clone().all(|hole| !hole.contains(&posted))
                 && (filter.step() == Mitigation::Divert
                     || posted.supernet().is_some_and(|pair| holes.any(|hole| pair.contains(hole))));
-            self.binding.settings.device().is_some()
-                && (is_piece || filter.reach().is_some_and(|it| it.prefixes.contains(&posted)))
+            is_piece || filter.reach().is_some_and(|it| it.prefixes.contains(&posted))
         };
-        let around =
-            std::iter::successors(Some(posted), IpNet::supernet).filter_map(|it| self.entries.get(&it));
-        let mut around = around.map(|entry| &entry.filter);
+        let mut around = self.around(posted).map(|entry| &entry.filter);
         if of == Of::Scrubber && self.diversions.contains(&posted) {
             let owner = around.find(|it| it.step() == Mitigation::Divert).map(|it| it.target);
             let scope = |target| if Some(target) == owner { Scope::WHOLE } else { Scope::shared(target) };
@@ -186,9 +215,7 @@ impl Installed {
             if it.step() == Mitigation::Divert { u64::MAX } else { it.actions()[1].allowed_bps() }
         });
         let is_repeated = |it: &Filter| {
-            self.binding.settings.device().is_some()
-                && it.actions()[0].allowed_bps() < leniency
-                && !policy::is_spared(&policy::untouched(it), posted)
+            it.actions()[0].allowed_bps() < leniency && !policy::is_spared(&policy::untouched(it), posted)
         };
         let wider = around
             .filter(|it| is_cut_there(it) || is_repeated(it))
@@ -204,27 +231,25 @@ impl Installed {
         let inside = self.entries.range(route..).take_while(move |(target, _)| route.contains(*target));
         let inside =
             inside.filter(move |(_, entry)| !is_blackholed(&entry.filter)).map(|(target, _)| *target);
-        let around = Vec::from_iter(
-            std::iter::successors(Some(route), IpNet::supernet).filter_map(|it| self.entries.get(&it)),
-        );
+        let around = Vec::from_iter(self.around(route));
         let owner = around.iter().position(|entry| entry.filter.step() == Mitigation::Divert);
         let around = around.into_iter().take(owner.map_or(usize::MAX, |place| place + 1));
         inside.chain(around.map(|entry| entry.filter.target).filter(move |it| *it != route))
     }
 
     /// Says of a filter, at some time, whether its drops may have gone unposted. A missing poller stands for all of them, unless
-    /// it has shown that it has none.
-    fn lacks_posts(&self, of: Of, instant: Instant) -> impl Fn(&Entry, Time) -> bool {
+    /// it has shown that it has none. `None` if no filter's can have.
+    fn lacks_posts(&self, of: Of, instant: Instant) -> Option<impl Fn(&Entry, Time) -> bool> {
         let (is_heard, missing) = (self.pollers.is_any_heard(of, instant), self.pollers.missing(of, instant));
-        move |entry, now| {
+        (!is_heard || !missing.is_empty()).then_some(move |entry: &Entry, now: Time| {
             !is_heard
                 || missing.iter().any(|(source, silence)| {
                     let has_met_it = silence.is_some_and(|it| {
                         now.ms_since(entry.installed_at) > (it + POSTED_WITHIN).as_millis() as i64
                     });
-                    !has_met_it || self.counters.has_carried(&entry.filter, *source)
+                    !has_met_it || self.counters.has_carried(entry.filter.target, *source)
                 })
-        }
+        })
     }
 
     /// Whether the edge has counters of its own, or somebody is posting some.
@@ -242,8 +267,14 @@ impl Installed {
         self.unreported = self.versions.len();
     }
 
-    /// The installations not yet reported, and the drops of a second that has ended.
-    pub(crate) fn report(&mut self, now: Time, instant: Instant, wanted: &Wanted) -> EdgeReport {
+    /// The installations not yet reported, and the drops of a second that has ended. The cluster has so many `edges`.
+    pub(crate) fn report(
+        &mut self,
+        now: Time,
+        instant: Instant,
+        wanted: &Wanted,
+        edges: usize,
+    ) -> EdgeReport {
         let reported = self.versions.len().saturating_sub(std::mem::take(&mut self.unreported).max(1));
         let installed = self.versions.range(reported..).copied().collect();
         let lacking = self.lacking(wanted);
@@ -257,7 +288,7 @@ impl Installed {
             can_blackhole: self.binding.settings.abilities().blackhole,
             ..Drops::default()
         });
-        let drops = ended.map(|second| self.drops(second, instant, wanted));
+        let drops = ended.map(|second| self.drops(second, instant, wanted, edges));
         self.is_shortfall_new = false;
         let room_for = self.shortfall.as_ref().and_then(|shortfall| shortfall.room_for);
         let lacks = if self.is_unknown() || self.versions.is_empty() {
@@ -289,7 +320,7 @@ impl Installed {
         let mut all = BTreeSet::new();
         for target in lacked {
             let inside = self.entries.range(target..).take_while(|(inner, _)| target.contains(*inner));
-            all.extend(inside.map(|(_, entry)| wanted.rule_of(&entry.filter).0.target).chain([*target]));
+            all.extend(inside.map(|(_, entry)| entry.rule_target(wanted)).chain([*target]));
             if all.len() > MOST_LACKING {
                 return None;
             }
@@ -297,29 +328,32 @@ impl Installed {
         Some(all)
     }
 
-    /// Whatever the edge drops for a rule, under whatever target, counts for that rule or is listed as uncounted.
-    fn drops(&mut self, second: Drops, instant: Instant, wanted: &Wanted) -> Drops {
-        self.pollers.handle_time(instant);
-        let (hides_drops, hides_diverted) =
-            (self.binding.settings.hides_drops() || self.plays_blind, self.binding.settings.hides_diverted());
-        let (lacks_routers, lacks_scrubber) =
-            (self.lacks_posts(Of::Routers, instant), self.lacks_posts(Of::Scrubber, instant));
+    /// The targets of the rules for which the edge may have dropped more in a second than it has counted.
+    fn uncounted(&self, epoch: Epoch, instant: Instant, wanted: &Wanted) -> BTreeSet<IpNet> {
+        let lacks_posts = |hides: bool, of| hides.then(|| self.lacks_posts(of, instant)).flatten();
+        let lacks_routers = lacks_posts(self.binding.settings.hides_drops() || self.plays_blind, Of::Routers);
+        let lacks_scrubber = lacks_posts(self.binding.settings.hides_diverted(), Of::Scrubber);
+        if lacks_routers.is_none() && lacks_scrubber.is_none() {
+            return BTreeSet::new();
+        }
         let taken_along: BTreeSet<_> =
             self.diversions.iter().flat_map(|route| self.sharing(*route)).collect();
-        let end = Time::start_of(second.epoch + 1);
-        let is_hidden = move |it: &&Entry| {
+        let end = Time::start_of(epoch + 1);
+        let is_hidden = |it: &&Entry| {
             let is_diverted =
                 it.filter.step() == Mitigation::Divert || taken_along.contains(&it.filter.target);
-            (hides_drops && lacks_routers(it, end))
-                || (hides_diverted && is_diverted && lacks_scrubber(it, end))
+            lacks_routers.as_ref().is_some_and(|lacks| lacks(it, end))
+                || (is_diverted && lacks_scrubber.as_ref().is_some_and(|lacks| lacks(it, end)))
         };
-        let rule = |entry: &Entry| wanted.rule_of(&entry.filter).0.target;
-        let uncounted: BTreeSet<_> = self.entries.values().filter(is_hidden).map(rule).collect();
+        self.entries.values().filter(is_hidden).map(|entry| entry.rule_target(wanted)).collect()
+    }
 
-        let is_held = |filter: &Filter| {
-            self.entries.get(&filter.target).is_some_and(|it| it.filter.rule_id == filter.rule_id)
-        };
-        let filters = self.counters.take((second.epoch, instant), is_held, |held| wanted.rule_of(held));
+    /// Whatever the edge drops for a rule, under whatever target, counts for that rule or is listed as uncounted.
+    fn drops(&mut self, second: Drops, instant: Instant, wanted: &Wanted, edges: usize) -> Drops {
+        self.pollers.handle_time(instant);
+        let uncounted = self.uncounted(second.epoch, instant, wanted);
+        let held = |target| &*self.entries[&target].filter;
+        let filters = self.counters.take((second.epoch, instant), edges, held, wanted);
         let is_only_exported = (second.counting == Counting::Exported
             && !self.pollers.is_any_heard(Of::Routers, instant))
             || self.plays_exporting;
@@ -332,18 +366,8 @@ impl Installed {
             }
         };
         let pollers = (self.pollers.headcount(instant), *self.first_second.get_or_insert(second.epoch));
-        let coarse = filters.iter().map(|it| it.target).filter(|it| self.coarse.binary_search(it).is_ok());
-        let drops = Drops {
-            coarse: coarse.collect(),
-            filters,
-            counting,
-            is_measured,
-            pollers,
-            uncounted: uncounted.into_iter().collect(),
-            ..second
-        };
-        self.counters.keep(&drops);
-        drops
+        let (coarse, uncounted) = (self.coarse.clone(), uncounted.into_iter().collect());
+        Drops { coarse, filters, counting, is_measured, pollers, uncounted, ..second }
     }
 }
 

@@ -65,8 +65,11 @@ impl Metrics {
         self.drops.are_counted.store(is_counting, Relaxed);
     }
 
-    pub(crate) fn count_drops(&self, dropped: Volume) {
+    /// Returns how many amounts there were.
+    pub(crate) fn count_drops(&self, each: impl Iterator<Item = Volume>) -> usize {
+        let (count, dropped) = each.fold((0, Volume::ZERO), |(count, sum), it| (count + 1, sum + it));
         self.drops.packets.inc_by(dropped.packets);
         self.drops.bytes.inc_by(dropped.bytes);
+        count
     }
 }

@@ -283,11 +283,18 @@ impl Wanted {
         self.recommitted.replace(Vec::new())
     }
 
-    /// The wanted filter that one at the edge stands for, and whether that is provisional.
-    pub(crate) fn rule_of(&self, held: &Arc<Filter>) -> (Arc<Filter>, bool) {
-        let cover = (!self.filters.contains_key(&held.target)).then(|| narrowest_cover(held, &self.filters));
-        let filter = cover.flatten().map_or(held, |cover| &self.filters[&cover]);
-        (filter.clone(), self.provisional.by_target.contains_key(&filter.target))
+    pub(crate) fn has(&self, target: IpNet) -> bool {
+        self.filters.contains_key(&target)
+    }
+
+    pub(crate) fn is_provisional(&self, target: IpNet) -> bool {
+        self.provisional.by_target.contains_key(&target)
+    }
+
+    /// The wider filter that one at the edge stands for, if its own target has none any more.
+    pub(crate) fn cover_of(&self, held: &Filter) -> Option<&Filter> {
+        let cover = (!self.has(held.target)).then(|| narrowest_cover(held, &self.filters))??;
+        Some(&self.filters[&cover])
     }
 
     pub(crate) fn authority(&self) -> Authority {

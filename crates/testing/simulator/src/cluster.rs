@@ -130,6 +130,14 @@ impl Cluster {
         if let Port::Api(api) = self.port(controller)? { Some(api) } else { None }
     }
 
+    #[cfg(test)]
+    pub(crate) fn received_bytes(&self, name: &str) -> u64 {
+        let metrics = self.running[name].monitor.metrics();
+        let value =
+            metrics.lines().find_map(|line| line.strip_prefix("floodwall_peer_received_bytes_total "));
+        value.expect("every node has that metric").parse().expect("it is a number")
+    }
+
     pub(crate) fn leader(&self) -> Option<NodeName> {
         self.running.keys().find_map(|name| self.api(name)?.controller.leader())
     }

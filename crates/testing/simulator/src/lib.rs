@@ -27,6 +27,8 @@ mod script;
 mod siege;
 #[cfg(test)]
 mod staged;
+#[cfg(test)]
+mod sums;
 
 use std::time::Duration;
 

@@ -3,7 +3,7 @@
 //! Each peer has one task, which holds at most one connection at a time. That is why its `Up` and `Down`
 //! events alternate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
@@ -14,6 +14,7 @@ use floodwall_keys::generation;
 use floodwall_model::{Member, NodeName, Role};
 use floodwall_wire::Message;
 use floodwall_wire::link::{FromController, PLAN_IN_FORCE, SUCCEEDED};
+use floodwall_wire::sum::Share;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -81,9 +82,22 @@ fn dials(from: &Member, to: &Member) -> bool {
     match (from.role, to.role) {
         (Role::Controller, Role::Controller) => from.name < to.name,
         (Role::Aggregator, Role::Aggregator) => from.shard == to.shard && from.name < to.name,
-        (Role::Collector, Role::Aggregator) | (_, Role::Controller) => true,
+        (Role::Collector | Role::Enforcer, Role::Aggregator) | (_, Role::Controller) => true,
         _ => false,
     }
+}
+
+/// Whether two roles' nodes connect only on demand, to pass [`Share`]s. Neither role hears of such a connection.
+fn is_aside(one: Role, other: Role) -> bool {
+    matches!((one, other), (Role::Enforcer, Role::Aggregator) | (Role::Aggregator, Role::Enforcer))
+}
+
+/// The members that a node may have to do with on demand.
+#[derive(Default)]
+struct Aside {
+    members: BTreeMap<NodeName, Member>,
+    /// Those that an enforcer calls, or that have called a replica.
+    wanted: BTreeSet<NodeName>,
 }
 
 /// Whether a certificate with a member's name, and this role and generation, is still that member's.
@@ -101,12 +115,15 @@ pub struct Mesh {
     pub(super) upgrades: Upgrades,
     dial: Box<dyn Dial>,
     origin: Instant,
-    /// The members that the node was started with.
+    /// The members that the node was started with, and dials.
     configured: Vec<Member>,
     /// Configured controllers that no plan has listed yet. A node whose plan is older than they are must
     /// still be able to learn the newer one from them.
     unlisted: Mutex<Vec<Member>>,
     links: RwLock<BTreeMap<NodeName, Arc<Link>>>,
+    aside: Mutex<Aside>,
+    /// Set by a replica that adds up what edges send it.
+    pub(super) shares: OnceLock<mpsc::Sender<(NodeName, Share)>>,
     /// The links that have a connection, by role and name.
     connected: RwLock<BTreeMap<Role, BTreeMap<NodeName, Arc<Link>>>>,
     /// As of the last plan. `None` before the first.
@@ -153,13 +170,15 @@ impl Mesh {
         let (sender, inbox) = Inbox::channel();
         let controllers = members.iter().filter(|member| member.role == Role::Controller).cloned().collect();
         let mesh = Arc::new(Self {
+            configured: members.iter().filter(|member| dials(&me, member)).cloned().collect(),
             me,
             inbox: sender,
             metrics: Metrics::register(monitor),
             upgrades: dial.upgrades(),
             dial,
             origin: Instant::now(),
-            configured: members,
+            aside: Mutex::default(),
+            shares: OnceLock::new(),
             unlisted: Mutex::new(controllers),
             links: RwLock::default(),
             connected: RwLock::default(),
@@ -169,7 +188,7 @@ impl Mesh {
             outsiders: Mutex::default(),
             tasks: Some(JoinSet::new()).into(),
         });
-        mesh.admit(mesh.configured.iter());
+        mesh.admit(members.iter().filter(|member| !is_aside(mesh.me.role, member.role)));
         (mesh.clone(), Net(mesh), inbox)
     }
 
@@ -184,6 +203,14 @@ impl Mesh {
     ///
     /// An unknown replica waits for as long as it would pause between calls, so it is here as soon as a plan lists it.
     pub fn accept(self: &Arc<Self>, peer: &Peer, stream: Verified) {
+        if is_aside(self.me.role, peer.role) && self.shares.get().is_some() {
+            let mut aside = self.aside.lock().unwrap();
+            if let Some(member) = aside.members.get(&peer.name).cloned()
+                && aside.wanted.insert(peer.name.clone())
+            {
+                self.set_link(&peer.name, Some(&member));
+            }
+        }
         if peer.role != Role::Aggregator || self.links.read().unwrap().contains_key(&peer.name) {
             return self.take(peer, stream);
         }
@@ -279,6 +306,20 @@ impl Mesh {
         self.connected.read().unwrap().get(&role).into_iter().flat_map(BTreeMap::keys).cloned().collect()
     }
 
+    pub(super) fn unreached(&self, role: Role) -> Vec<NodeName> {
+        let is_unreached = |link: &Link| {
+            link.member.borrow().as_ref().is_some_and(|it| it.role == role)
+                && link.outbox.lock().unwrap().is_none()
+        };
+        self.links
+            .read()
+            .unwrap()
+            .iter()
+            .filter(|(_, link)| is_unreached(link))
+            .map(|it| it.0.clone())
+            .collect()
+    }
+
     /// Sends in the urgent lane to every connected peer that has this role.
     pub(super) fn broadcast(&self, role: Role, frame: &Frame) {
         let connected = self.connected.read().unwrap();
@@ -298,6 +339,9 @@ impl Mesh {
         let links = self.links.read().unwrap();
         let admitted = links
             .iter()
+            .filter(|(_, link)| {
+                link.member.borrow().as_ref().is_some_and(|it| !is_aside(self.me.role, it.role))
+            })
             .filter_map(|(name, link)| Some((name.clone(), link.member.borrow().as_ref()?.key_generation)));
         let admitted = Some(admitted.collect());
         self.admitted.send_if_modified(|known| std::mem::replace(known, admitted) != *known);
@@ -307,34 +351,50 @@ impl Mesh {
         self.links.read().unwrap().get(to)?.outbox.lock().unwrap().as_mut().map(action)
     }
 
+    /// For an enforcer: connects to these replicas, and to no others.
+    pub(super) fn call(self: &Arc<Self>, replicas: BTreeSet<NodeName>) {
+        let mut aside = self.aside.lock().unwrap();
+        for name in aside.wanted.symmetric_difference(&replicas) {
+            self.set_link(name, aside.members.get(name).filter(|_| replicas.contains(name)));
+        }
+        aside.wanted = replicas;
+    }
+
     fn admit<'a>(self: &Arc<Self>, members: impl Iterator<Item = &'a Member>) {
         let talks = |member: &&Member| dials(&self.me, member) || dials(member, &self.me);
-        let peers: BTreeMap<_, _> = members.filter(talks).map(|member| (&member.name, member)).collect();
+        let mut peers: BTreeMap<_, _> = members.filter(talks).map(|member| (&member.name, member)).collect();
+        let mut aside = self.aside.lock().unwrap();
+        let on_demand = peers.values().filter(|member| is_aside(self.me.role, member.role));
+        aside.members = on_demand.map(|&member| (member.name.clone(), member.clone())).collect();
+        peers.retain(|name, _| !aside.members.contains_key(*name) || aside.wanted.contains(*name));
+        let gone =
+            Vec::from_iter(self.links.read().unwrap().keys().filter(|it| !peers.contains_key(it)).cloned());
+        peers.into_iter().for_each(|(name, member)| self.set_link(name, Some(member)));
+        gone.iter().for_each(|name| self.set_link(name, None));
+    }
+
+    fn set_link(self: &Arc<Self>, name: &NodeName, member: Option<&Member>) {
         let Some(tasks) = &mut *self.tasks.lock().unwrap() else { return };
         let mut links = self.links.write().unwrap();
-        for name in peers.keys() {
-            links.entry((*name).clone()).or_insert_with(|| {
-                let (accepted, incoming) = mpsc::channel(2);
-                let link = Arc::new(Link {
-                    member: watch::Sender::new(None),
-                    accepted,
-                    outbox: None.into(),
-                    key_generation: 0.into(),
-                    carries_all: false.into(),
-                });
-                tasks.spawn(self.dial.host(Box::pin(self.clone().tend(link.clone(), incoming))));
-                link
+        let link = links.entry(name.clone()).or_insert_with(|| {
+            let (accepted, incoming) = mpsc::channel(2);
+            let link = Arc::new(Link {
+                member: watch::Sender::new(None),
+                accepted,
+                outbox: None.into(),
+                key_generation: 0.into(),
+                carries_all: false.into(),
             });
-        }
-        for (name, link) in links.iter() {
-            // An older plan does not bring a revoked key back.
-            let revoked_below = link.member.borrow().as_ref().map_or(0, |known| known.key_generation);
-            let member = peers.get(name).map(|&member| Member {
-                key_generation: generation::after(revoked_below, member.key_generation),
-                ..member.clone()
-            });
-            link.member.send_if_modified(|known| std::mem::replace(known, member) != *known);
-        }
+            tasks.spawn(self.dial.host(Box::pin(self.clone().tend(link.clone(), incoming))));
+            link
+        });
+        // An older plan does not bring a revoked key back.
+        let revoked_below = link.member.borrow().as_ref().map_or(0, |known| known.key_generation);
+        let member = member.map(|member| Member {
+            key_generation: generation::after(revoked_below, member.key_generation),
+            ..member.clone()
+        });
+        link.member.send_if_modified(|known| std::mem::replace(known, member) != *known);
     }
 
     /// A peer's task.
@@ -363,6 +423,7 @@ impl Mesh {
                 inbox: &self.inbox,
                 metrics: &self.metrics,
                 upgrades: &self.upgrades,
+                shares: self.shares.get(),
                 decodes_apart,
             };
             let end = tokio::select! {
@@ -386,6 +447,9 @@ impl Mesh {
         tracing::debug!(peer = &*peer.name, "connected");
         *link.outbox.lock().unwrap() = Some(Outbox::new(message_limit(self.me.role)));
         self.connected.write().unwrap().entry(peer.role).or_default().insert(peer.name.clone(), link.clone());
+        if is_aside(self.me.role, peer.role) {
+            return;
+        }
         self.metrics.peers.inc();
         for message in self.upgrades.handle_up(self.me.role, peer) {
             self.send(&peer.name, &Frame::new(&message), Lane::Urgent);
@@ -394,9 +458,12 @@ impl Mesh {
     }
 
     async fn close(&self, link: &Link, peer: Peer, end: &End) {
-        tracing::info!(peer = &*peer.name, cause = %end, "disconnected");
         self.connected.write().unwrap().entry(peer.role).or_default().remove(&peer.name);
         *link.outbox.lock().unwrap() = None;
+        if is_aside(self.me.role, peer.role) {
+            return tracing::debug!(peer = &*peer.name, cause = %end, "disconnected");
+        }
+        tracing::info!(peer = &*peer.name, cause = %end, "disconnected");
         self.metrics.peers.dec();
         self.upgrades.handle_down(&peer.name);
         self.metrics.disconnects.get_or_create(&[("cause", end.cause())]).inc();

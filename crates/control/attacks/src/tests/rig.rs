@@ -242,7 +242,8 @@ impl Controller {
                 risen: packets(count.saturating_sub(before(classes))),
                 early: packets(if is_posted { count } else { 0 }),
             });
-            let total = Total { rule: rule_mark("r1"), since: START, volume: packets(total) };
+            let total =
+                Total { rule: rule_mark("r1"), since: START, volume: packets(total), peak: Volume::ZERO };
             let filter =
                 Dropped { target: target(), is_provisional: false, total, counters: counters.collect() };
             let (filters, mut versions) =

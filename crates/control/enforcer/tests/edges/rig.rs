@@ -303,7 +303,8 @@ fn spawn_controller(
                 biased;
                 Some(script) = scripts.recv() => script(&mut downlink),
                 event = downlink.next() => {
-                    if let Event::Message(_, Message::Edge(report)) = event {
+                    if let Event::Message(_, Message::Edge(mut report)) = event {
+                        report.drops.iter_mut().for_each(|drops| drops.filters.sort_by_key(|it| it.target));
                         reports.lock().unwrap().push(*report);
                     }
                 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
-use floodwall_fakes::{Conditions, DiskImage};
-use floodwall_model::{Class, Filter, Time, Volume};
+use floodwall_fakes::{Conditions, DiskImage, member};
+use floodwall_model::{Class, Filter, Role, Time, Volume};
 use floodwall_wire::rules::RuleUpdate;
 use floodwall_wire::veto::Vetoes;
 use serde_json::Value;
@@ -60,6 +60,32 @@ async fn a_set_that_was_saved_change_by_change_comes_back_whole() {
         assert_eq!(before.len(), 40);
         rig.restart(|world| world.isolate(ENFORCER)).await;
         assert_eq!(rig.handle.filters(), before, "after {changes} changes");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn among_thousands_of_edges_totals_take_turns_and_each_ends_exact() {
+    let mut rig = Rig::start("kind = 'simulated'").await;
+    let others = (1..2000).map(|it| member(&format!("enforcer-{it}"), Role::Enforcer, None));
+    rig.plan.members = rig.plan.members.iter().cloned().chain(others).collect();
+    rig.replan(|_| {});
+    let filters = Vec::from_iter((0..250).map(|it| filter(&format!("10.0.9.{it}/32"), &[])));
+    rig.install(1, &filters).await;
+    for _ in 0..13 {
+        rig.handle.add_drops(filters.iter().map(|it| (it.target, Volume { packets: 5, bytes: 0 })));
+        wait_ms(1000).await;
+    }
+    // Half of them end in mid-flood, and cannot wait for a turn.
+    rig.install(2, &filters[..125]).await;
+    wait_ms(10_000).await;
+    let reports = rig.reports.lock().unwrap();
+    let lines = Vec::from_iter(reports.iter().flat_map(|it| &it.drops).flat_map(|it| &it.filters));
+    assert!(lines.iter().filter(|it| it.total.volume != Volume::ZERO).count() < lines.len() / 4);
+    for Filter { target, .. } in &filters {
+        let own = lines.iter().filter(|it| it.target == *target);
+        let added: u64 = own.clone().flat_map(|it| &it.counters).map(|it| it.added.packets).sum();
+        let last = own.map(|it| (it.total.volume.packets, it.total.peak.packets)).max();
+        assert_eq!((added, last), (65, Some((65, 5))), "{target}");
     }
 }
 

@@ -643,7 +643,8 @@ impl Rig {
                 let count = second.of(filter.target).edges[index].filter(|count| *count > 0)?;
                 let volume = self.totals.entry((index, filter.rule_id.clone())).or_default();
                 *volume += packets(count);
-                let total = Total { rule: rule_mark(&filter.rule_id), since: 0, volume: *volume };
+                let total =
+                    Total { rule: rule_mark(&filter.rule_id), since: 0, volume: *volume, peak: Volume::ZERO };
                 let mut ending =
                     filter.ordered().iter().filter(|it| it.ending_from.is_some()).map(|it| it.selector);
                 let order = ending.find(|it| second.by_order.is_none_or(|text| it.to_string() == text));

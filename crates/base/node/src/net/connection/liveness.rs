@@ -17,8 +17,13 @@ const SUSPECT_AFTER: u64 = 3;
 
 /// After how many ticks of sending nothing a node sends a keepalive. Pings and heartbeats come sooner, and so does an
 /// enforcer's report each second, so only the connections between replicas and to enforcers usually need one.
-fn keepalive_ticks(role: Role) -> u64 {
-    if role == Role::Enforcer { 5 } else { 3 }
+/// A replica has nothing to say to an enforcer, and no block waits for their connection.
+fn keepalive_ticks(from: Role, to: Role) -> u64 {
+    match (from, to) {
+        (Role::Enforcer, _) => 5,
+        (Role::Aggregator, Role::Enforcer) => 10,
+        _ => 3,
+    }
 }
 
 pub(super) struct Liveness {
@@ -67,10 +72,10 @@ impl Liveness {
                 return true;
             }
             self.is_suspect = now >= suspect_in;
-            if now >= self.wrote_in + keepalive_ticks(self.me) {
+            if now >= self.wrote_in + keepalive_ticks(self.me, self.peer) {
                 (self.wrote_in, self.needs_keepalive) = (now, true);
             }
-            let next = suspect_in.min(self.wrote_in + keepalive_ticks(self.me));
+            let next = suspect_in.min(self.wrote_in + keepalive_ticks(self.me, self.peer));
             let next = if now > suspect_in { now + 2 } else { next.max(now + 1) };
             let due = self.start_of(next);
             self.timer.as_mut().reset(due);
@@ -82,7 +87,8 @@ impl Liveness {
     /// at which nothing is due any more. It must be made anew, since one that is only reset still wakes the runtime.
     pub(super) fn postpone(&mut self, context: &mut Context<'_>) {
         if self.me == Role::Enforcer && !self.is_suspect {
-            let due = self.start_of(self.suspect_in().min(self.wrote_in + keepalive_ticks(self.me)));
+            let due =
+                self.start_of(self.suspect_in().min(self.wrote_in + keepalive_ticks(self.me, self.peer)));
             if due > self.timer.deadline() {
                 self.timer.set(tokio::time::sleep_until(due));
                 if self.timer.as_mut().poll(context).is_ready() {
@@ -93,7 +99,7 @@ impl Liveness {
     }
 
     fn suspect_in(&self) -> u64 {
-        self.read_in + keepalive_ticks(self.peer) + SUSPECT_AFTER
+        self.read_in + keepalive_ticks(self.peer, self.me) + SUSPECT_AFTER
     }
 
     fn start_of(&self, tick: u64) -> Instant {
