@@ -6,7 +6,7 @@
 //! controllers' answers, and refills a lost disk.
 //!
 //! [`recorder`] cuts the account into records by the ledger's attacks, [`reading`] judges a second by its limits, [`store`]
-//! keeps the records, [`peers`] asks the other controllers, [`upkeep`] copies what is lacking and deletes what is old,
+//! keeps the records, [`peers`] asks the other controllers, [`returning`] and [`upkeep`] copy what is lacking and delete what is old,
 //! [`salvage`] reads a damaged file, [`watch`] knows when anyone was recording, and [`keep`] drives them.
 //!
 //! Where a flood comes from is small enough for the log, from which the hooks get it too. The leader's [`inquiries`] fetch
@@ -14,6 +14,7 @@
 //! that is done again. [`Portraits`] describe any other traffic in the same way.
 
 mod atlas;
+mod copying;
 mod curve;
 mod describing;
 mod driver;
@@ -29,6 +30,7 @@ mod reading;
 mod record;
 mod recorder;
 mod retention;
+mod returning;
 mod room;
 mod salvage;
 mod search;

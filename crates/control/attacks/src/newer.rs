@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use redb::{Database, Error};
 
+use crate::copying::{batches, ended_since};
 use crate::peers::Attacks;
-use crate::upkeep::{batches, ended_since};
 use crate::{retention, store, watch};
 
 /// The name under which the operator puts the replaced folder's file beside the backup's.
@@ -40,7 +40,7 @@ fn merge(newer: Arc<Database>, own: &Database) -> Result<(), Error> {
         let (heads, _) = store::heads(&newer, &search, usize::MAX)?;
         let Some(last) = heads.last() else { return watch::add(own, watch::read(&newer)?) };
         search.before = Some(last.key());
-        for parts in batches(&heads) {
+        for parts in batches(&heads, 0) {
             let records = parts.iter().map(|(id, at, steps)| store::get_begun(&newer, id, *at, steps, None));
             store::merge(own, records.filter_map(Result::transpose).collect::<Result<_, _>>()?)?;
         }

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::Portraits;
+use crate::copying::Page;
 use crate::curve::Steps;
 use crate::record::Record;
 use crate::recorder::{Recorder, Sources, Tell};
@@ -29,14 +30,14 @@ use crate::{Present, Search, retention, salvage, store, watch};
 
 /// How long a controller gets to answer.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// The same while records are copied, when an answer may have many ahead of it. It lasts only as long as the connection.
+const COPYING_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
     /// These two are for showing, and are answered with what is not saved yet too.
     Search(Search),
     Get(RuleId, Steps),
-    /// These two are for copying.
-    List(Search),
     Copy(Vec<Part>),
     /// Only the heads, as they are saved.
     Heads(Search),
@@ -54,13 +55,17 @@ enum Exchange {
     Watched(u64, Option<RangeSet<Epoch>>),
     AskRetention(u64),
     Retention(u64, Option<Retention>),
+    AskPage(u64, Search),
+    Page(u64, Option<Page>),
+    AskCopiedBefore(u64),
+    CopiedBefore(u64, BTreeMap<NodeName, Time>),
 }
 
 /// What the controllers know together.
 #[derive(Debug)]
 pub struct Merged<T> {
     pub value: T,
-    /// The controllers that did not answer. One of them may know more.
+    /// The controllers that did not answer, and this one while it is still copying. There may then be more to know.
     pub unheard: Vec<NodeName>,
 }
 
@@ -79,7 +84,11 @@ pub struct Attacks {
     calls: Calls<Option<Vec<Record>>>,
     watch_calls: Calls<Option<RangeSet<Epoch>>>,
     retention_calls: Calls<Option<Retention>>,
+    page_calls: Calls<Option<Page>>,
+    copied_calls: Calls<BTreeMap<NodeName, Time>>,
     pub(crate) has_caught_up: AtomicBool,
+    /// It is still copying, and all that it lacks is safe elsewhere.
+    pub(crate) may_serve: AtomicBool,
     /// Records have been lost to damage since the copying last began.
     pub(crate) has_lost: AtomicBool,
     /// For each peer, a time before which no attack ended that has yet to be copied from it.
@@ -102,7 +111,10 @@ impl Attacks {
             calls: Calls::new(rand::random()),
             watch_calls: Calls::new(rand::random()),
             retention_calls: Calls::new(rand::random()),
+            page_calls: Calls::new(rand::random()),
+            copied_calls: Calls::new(rand::random()),
             has_caught_up: false.into(),
+            may_serve: false.into(),
             has_lost: false.into(),
             copied_before: Mutex::default(),
             disk: peers.disk.clone(),
@@ -111,10 +123,10 @@ impl Attacks {
         })
     }
 
-    /// Adds its metric, and keeps the node from being ready until it has caught up.
+    /// Adds its metric, and keeps the node from being ready until it is.
     pub fn register(self: &Arc<Self>, monitor: &Monitor) {
         let attacks = self.clone();
-        monitor.require(move || attacks.has_caught_up());
+        monitor.require(move || attacks.is_ready());
         let help = "Whether this controller cannot record attacks, because its disk is full or failing";
         monitor.register("attack_records_full", help, self.unsaved.clone());
         let unsaved = self.unsaved.clone();
@@ -126,6 +138,20 @@ impl Attacks {
     /// Whether this controller has copied what the others had recorded when it started.
     pub fn has_caught_up(&self) -> bool {
         self.has_caught_up.load(Ordering::Relaxed) && !self.has_lost.load(Ordering::Relaxed)
+    }
+
+    /// Whether it has, or lacks only records that would outlive the loss of another controller.
+    pub(crate) fn is_ready(&self) -> bool {
+        self.has_caught_up()
+            || (self.may_serve.load(Ordering::Relaxed) && !self.has_lost.load(Ordering::Relaxed))
+    }
+
+    /// Adds this controller to those that did not answer, while it has yet to copy some records.
+    pub(crate) fn owning_up(&self, mut unheard: Vec<NodeName>) -> Vec<NodeName> {
+        unheard.extend((!self.has_caught_up()).then(|| self.controller.name().clone()));
+        unheard.sort();
+        unheard.dedup();
+        unheard
     }
 
     /// How a rule or an alert fares now, as this controller hears it.
@@ -151,9 +177,10 @@ impl Attacks {
     /// The matching attacks, newest first, without their curves or edges.
     pub async fn search(&self, search: Search) -> Result<Merged<Vec<Record>>, Unanswered> {
         let limit = search.limit;
-        let mut merged = self.ask_each(self.controllers(), Question::Search(search)).await?;
-        merged.value.truncate(limit);
-        Ok(merged)
+        let Merged { mut value, unheard } =
+            self.ask_each(self.controllers(), Question::Search(search)).await?;
+        value.truncate(limit);
+        Ok(Merged { value, unheard: self.owning_up(unheard) })
     }
 
     /// One attack, with the part of its curve that `choose` picks from the seconds that it spans.
@@ -165,12 +192,13 @@ impl Attacks {
         let mut controllers = self.controllers();
         let Merged { value, mut unheard } =
             self.ask_each(controllers.clone(), Question::Get(id.into(), Steps::default())).await?;
-        let Some(found) = value.into_iter().next() else { return Ok(Merged { value: None, unheard }) };
+        let Some(found) = value.into_iter().next() else {
+            return Ok(Merged { value: None, unheard: self.owning_up(unheard) });
+        };
         let steps = choose(found.head.span());
         controllers.retain(|name| !unheard.contains(name));
         let curves = self.ask_each(controllers, Question::Get(id.into(), steps.clone())).await?;
         unheard.extend(curves.unheard);
-        unheard.sort();
         let same = curves.value.into_iter().filter(|record| record.head.began_at == found.head.began_at);
         let mut record = same.fold(found.clone(), Record::merge);
         if steps.step == 1 {
@@ -179,7 +207,7 @@ impl Attacks {
             totals.sums.raise(Sums::of(&record.curve, record.head.began_at.epoch()));
             totals.extend(&record.curve, record.head.began_at.epoch());
         }
-        Ok(Merged { value: Some((record, steps)), unheard })
+        Ok(Merged { value: Some((record, steps)), unheard: self.owning_up(unheard) })
     }
 
     pub(crate) fn recorder(&self) -> MutexGuard<'_, Recorder> {
@@ -233,6 +261,10 @@ impl Attacks {
         plans.newest().with_role(Role::Controller).map(|member| member.name.clone()).collect()
     }
 
+    pub(crate) fn peers(&self) -> Vec<NodeName> {
+        self.controllers().into_iter().filter(|name| name != self.controller.name()).collect()
+    }
+
     /// Returns what [`store::merge`] does.
     pub(crate) async fn save(&self, records: Vec<Record>) -> Option<Vec<(IpNet, RuleId)>> {
         if records.is_empty() {
@@ -271,8 +303,51 @@ impl Attacks {
                     attacks.send(&peer, &Exchange::Retention(id, own.ok().flatten()))
                 });
             }
+            Ok(Exchange::Page(id, page)) => self.page_calls.handle_answer(&peer, id, page),
+            Ok(Exchange::AskPage(id, search)) => {
+                let attacks = self.clone();
+                tokio::spawn(async move {
+                    let page = attacks.on_disk(move |database| Page::read(database, &search));
+                    let page = tokio::time::timeout(PATIENCE, page).await;
+                    attacks.send(&peer, &Exchange::Page(id, page.ok().flatten()))
+                });
+            }
+            Ok(Exchange::CopiedBefore(id, times)) => self.copied_calls.handle_answer(&peer, id, times),
+            Ok(Exchange::AskCopiedBefore(id)) => {
+                let times = if self.has_caught_up() { self.copied_before().clone() } else { BTreeMap::new() };
+                self.send(&peer, &Exchange::CopiedBefore(id, times));
+            }
             Err(error) => tracing::warn!(%peer, %error, "unreadable message about attacks"),
         }
+    }
+
+    pub(crate) async fn page(&self, peer: &NodeName, search: Search) -> Option<Page> {
+        let call = self
+            .page_calls
+            .call(peer, COPYING_PATIENCE, |id| self.send(peer, &Exchange::AskPage(id, search)));
+        self.while_connected(peer, call).await?
+    }
+
+    pub(crate) async fn copies(&self, peer: &NodeName, parts: Vec<Part>) -> Option<Vec<Record>> {
+        let ask = |id| self.send(peer, &Exchange::Question(id, Question::Copy(parts)));
+        self.while_connected(peer, self.calls.call(peer, COPYING_PATIENCE, ask)).await?
+    }
+
+    async fn while_connected<T>(&self, peer: &NodeName, call: impl Future<Output = Option<T>>) -> Option<T> {
+        let connection = || self.controller.roster().get(peer).map(|it| (it.up, it.since));
+        let (mut call, first) = (std::pin::pin!(call), connection());
+        loop {
+            match tokio::time::timeout(PATIENCE / 8, &mut call).await {
+                Ok(answer) => return answer,
+                Err(_) if connection() != first => return None,
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// What a peer has for [`Self::copied_before`].
+    pub(crate) async fn copied_before_at(&self, peer: &NodeName) -> Option<BTreeMap<NodeName, Time>> {
+        self.copied_calls.call(peer, PATIENCE, |id| self.send(peer, &Exchange::AskCopiedBefore(id))).await
     }
 
     /// The times in which any controller is known to have been recording.
@@ -346,13 +421,10 @@ impl Attacks {
     }
 
     async fn answer(&self, question: Question) -> Option<Vec<Record>> {
-        let is_shown = matches!(question, Question::Search(_));
         match question {
-            Question::Search(search) | Question::List(search) => {
-                let mut found = self.on_disk(move |database| store::search(database, &search)).await?;
-                if is_shown {
-                    found = self.with_unsaved(found).await?;
-                }
+            Question::Search(search) => {
+                let found = self.on_disk(move |database| store::search(database, &search)).await?;
+                let mut found = self.with_unsaved(found).await?;
                 found
                     .iter_mut()
                     .flat_map(|record| &mut record.details)

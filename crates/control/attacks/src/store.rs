@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodwall_model::{Epoch, RuleId, Time};
+use floodwall_model::{Epoch, NodeName, RuleId, Time};
 use ipnet::IpNet;
 use rangemap::RangeSet;
 use redb::{
@@ -38,6 +38,8 @@ const BEGINNINGS: TableDefinition<&str, i64> = TableDefinition::new("beginnings"
 const SIZE: TableDefinition<(), u64> = TableDefinition::new("size");
 /// Has an entry from the making of a database until it has been filled from both other controllers.
 const NEW: TableDefinition<(), ()> = TableDefinition::new("new");
+/// When it last copied from each other controller. That is true of this file, however old it is.
+const COPIED_TO: TableDefinition<&str, i64> = TableDefinition::new("copied to");
 /// The minutes in which this controller has run, by their first second.
 const LIVED: TableDefinition<Epoch, ()> = TableDefinition::new("lived");
 
@@ -257,9 +259,32 @@ pub(crate) fn set_new(database: &Database, is_new: bool) -> Result<(), Error> {
     let transaction = database.begin_write()?;
     if is_new {
         transaction.open_table(NEW)?.insert((), ())?;
+        transaction.delete_table(COPIED_TO)?;
     } else {
         transaction.delete_table(NEW)?;
     }
+    Ok(transaction.commit()?)
+}
+
+pub(crate) fn copied_to(database: &Database) -> Result<BTreeMap<NodeName, Time>, Error> {
+    let table = match database.begin_read()?.open_table(COPIED_TO) {
+        Err(TableError::TableDoesNotExist(_)) => return Ok(BTreeMap::new()),
+        table => table?,
+    };
+    table.iter()?.map(|entry| Ok(entry.map(|(peer, at)| (peer.value().into(), Time(at.value())))?)).collect()
+}
+
+/// A database that has just lost records stays without.
+pub(crate) fn set_copied_to(database: &Database, copied_to: &BTreeMap<NodeName, Time>) -> Result<(), Error> {
+    if is_new(database)? {
+        return Ok(());
+    }
+    let transaction = database.begin_write()?;
+    let mut table = transaction.open_table(COPIED_TO)?;
+    for (peer, at) in copied_to {
+        table.insert(&**peer, at.0)?;
+    }
+    drop(table);
     Ok(transaction.commit()?)
 }
 

@@ -23,8 +23,7 @@ impl Attacks {
         search: Search,
         mut visit: impl FnMut(Head),
     ) -> Result<Vec<NodeName>, Unanswered> {
-        let mut peers = self.controllers();
-        peers.retain(|name| name != self.controller.name());
+        let peers = self.peers();
         let answers = join_all(peers.iter().map(|peer| self.uncopied(peer, search.clone()))).await;
         let (mut theirs, mut unheard) = (BTreeMap::<_, Head>::new(), Vec::new());
         for (peer, answer) in peers.into_iter().zip(answers) {
@@ -47,7 +46,7 @@ impl Attacks {
             next = rest;
         }
         theirs.into_values().for_each(visit);
-        Ok(unheard)
+        Ok(self.owning_up(unheard))
     }
 
     async fn uncopied(&self, peer: &NodeName, search: Search) -> Option<Vec<Head>> {

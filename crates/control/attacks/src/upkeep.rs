@@ -1,8 +1,6 @@
 //! Copies what the other controllers have recorded and this one lacks, and deletes what is old.
 //!
-//! A controller has caught up once it has copied from one other. On a new disk it must have copied from both, since
-//! either may hold the only other copy of a record. An incomplete record is also copied once from each, when all have
-//! done adding to it.
+//! An incomplete record is also copied once from each, when all have done adding to it.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -11,30 +9,23 @@ use std::time::Duration;
 use floodwall_model::{NodeName, Time};
 use tokio::time::{Instant, sleep};
 
-use crate::curve::Steps;
+use crate::copying::{OVERLAP_MS, Pass};
 use crate::driver::{LISTEN_EVERY, follow_ledger};
-use crate::peers::{Attacks, Part, Question};
-use crate::record::{Head, Record};
-use crate::{Search, retention, room, store, watch};
+use crate::peers::Attacks;
+use crate::record::Record;
+use crate::{retention, returning, room, store, watch};
 
-const ROUND: Duration = Duration::from_secs(30);
+pub(crate) const ROUND: Duration = Duration::from_secs(30);
 /// The records of the rules that it removed should not wait for a whole round.
 const ROUND_AFTER_RESTORE: Duration = Duration::from_secs(2);
-/// Peers are asked about the attacks that ended since they were last asked, and for this long before.
-const OVERLAP_MS: i64 = 150_000;
-/// How many records are compared at a time.
-const PAGE: usize = 200;
-/// How many seconds of curves are asked for at a time.
-const SECONDS_ASKED: i64 = 4 * Steps::MOST;
-/// A record's details can take as many bytes as so many seconds.
-const DETAILS_SECONDS: i64 = 300;
 
 pub(crate) async fn run(attacks: &Attacks) {
     let (mut noted_at, mut asked_days, mut was_recording) = (None, None, false);
     loop {
         attacks.has_caught_up.store(false, Ordering::Relaxed);
+        attacks.may_serve.store(false, Ordering::Relaxed);
         attacks.copied_before().clear();
-        let mut copied_to = catch_up(attacks).await;
+        let mut copied_to = returning::catch_up(attacks).await;
         attacks.has_caught_up.store(true, Ordering::Relaxed);
         let mut next_round = Instant::now();
         while attacks.has_caught_up() {
@@ -62,68 +53,22 @@ pub(crate) async fn run(attacks: &Attacks) {
     }
 }
 
-fn peers(attacks: &Attacks) -> Vec<NodeName> {
-    attacks.controllers().into_iter().filter(|name| name != attacks.controller.name()).collect()
-}
-
-/// Returns the peers that it has copied from, and when.
-async fn catch_up(attacks: &Attacks) -> BTreeMap<NodeName, Time> {
-    let (mut copied_to, mut next_reminder) = (BTreeMap::new(), Instant::now() + ROUND);
-    // When the copying from each peer began, and how far it has got.
-    let mut under_way = BTreeMap::new();
-    loop {
-        sleep(LISTEN_EVERY).await;
-        if attacks.has_lost.swap(false, Ordering::Relaxed) {
-            (copied_to, under_way) = Default::default();
-        }
-        // Until then it does not know who the others are.
-        if attacks.controller.plans().is_none() {
-            continue;
-        }
-        let Some(is_new) = attacks.on_disk(store::is_new).await else {
-            sleep(10 * LISTEN_EVERY).await;
-            continue;
-        };
-        let mut awaited = Vec::new();
-        for peer in peers(attacks) {
-            let (began_at, search) = under_way
-                .entry(peer.clone())
-                .or_insert_with(|| (attacks.controller.now(), ended_since(None)));
-            if copied_to.contains_key(&peer) || copy(attacks, &peer, search, true).await.is_some() {
-                copied_to.insert(peer, *began_at);
-            } else {
-                awaited.push(peer);
-            }
-        }
-        if attacks.has_lost.load(Ordering::Relaxed) {
-            continue;
-        }
-        if !is_new && (awaited.is_empty() || !copied_to.is_empty()) {
-            return copied_to;
-        }
-        // A majority records each attack, so a majority of the others has them all. `tidy` hears the rest later.
-        let has_all = awaited.is_empty() || copied_to.len() > attacks.controllers().len() / 2;
-        if has_all && attacks.on_disk(|database| store::set_new(database, false)).await.is_some() {
-            return copied_to;
-        }
-        if Instant::now() >= next_reminder {
-            tracing::warn!(?awaited, "not ready until the record of attacks has been copied");
-            next_reminder = Instant::now() + ROUND;
-        }
-    }
-}
-
 async fn tidy(attacks: &Attacks, copied_to: &mut BTreeMap<NodeName, Time>) -> Option<()> {
     let plans = attacks.controller.plans().filter(|_| attacks.controller.has_true_time())?;
     let (retention_days, now) = (retention::follow(attacks, &plans).await, attacks.controller.now());
     let mut has_heard_all = true;
-    for peer in peers(attacks) {
+    for peer in attacks.peers() {
         let since = copied_to.get(&peer).map(|time| now.min(*time).plus_ms(-OVERLAP_MS));
-        if copy(attacks, &peer, &mut ended_since(since), since.is_none()).await.is_some() {
-            copied_to.insert(peer, now);
-        } else {
-            has_heard_all = false;
+        let mut pass = Pass::since(since, since.is_none());
+        match pass.run(attacks, &peer, || {}).await {
+            None => has_heard_all = false,
+            Some(()) if since.is_none() && pass.was_new => {}
+            Some(()) => _ = copied_to.insert(peer, now),
         }
+    }
+    if attacks.has_caught_up() {
+        let copied_to = copied_to.clone();
+        attacks.on_disk(move |database| store::set_copied_to(database, &copied_to)).await;
     }
     if has_heard_all {
         end_abandoned(attacks, now).await;
@@ -160,58 +105,4 @@ async fn end_abandoned(attacks: &Attacks, now: Time) -> Option<()> {
         !attacks.recorder().has(head)
     });
     attacks.save(records).await.map(drop)
-}
-
-/// The attacks that have ended since then or go on, or else all.
-pub(crate) fn ended_since(from: Option<Time>) -> Search {
-    Search { from, limit: PAGE, ..Search::default() }
-}
-
-/// Copies what a peer knows better of the ended attacks that a search finds, and `with_lasting` of those that go on.
-/// `None` if that broke off, and the search is then for what is left.
-async fn copy(attacks: &Attacks, peer: &NodeName, search: &mut Search, with_lasting: bool) -> Option<()> {
-    // The next round will not find the attacks that ended before this.
-    let due_before = search.from.map(|_| attacks.controller.now().plus_ms(-OVERLAP_MS));
-    let is_due = move |head: &Head| due_before.is_some_and(|time| head.last_known() < time);
-    loop {
-        let page = attacks.ask(peer, Question::List(search.clone())).await?;
-        let Some(last) = page.last().map(|record| record.head.key()) else { return Some(()) };
-        let (ended, mut heads): (Vec<_>, Vec<_>) =
-            page.into_iter().map(|record| record.head).partition(|head| head.ended_at.is_some());
-        heads.retain(|_| with_lasting);
-        heads.extend(attacks.on_disk(move |database| store::news_among(database, ended, is_due)).await?);
-        let mut batches = batches(&heads).into_iter().peekable();
-        while let Some(parts) = batches.next() {
-            let mut copies = attacks.ask(peer, Question::Copy(parts)).await?;
-            let unfinished = batches.peek().map(|next| &next[0].0);
-            for copy in copies.iter_mut().filter(|copy| Some(&copy.head.id) == unfinished) {
-                copy.head.mark_as_part();
-            }
-            attacks.save(copies).await?;
-        }
-        search.before = Some(last);
-    }
-}
-
-/// The pieces of some attacks' curves, in as few questions as keep the answers small.
-pub(crate) fn batches(heads: &[Head]) -> Vec<Vec<Part>> {
-    let (mut batches, mut room) = (Vec::<Vec<_>>::new(), 0);
-    for (head, steps) in heads.iter().flat_map(|head| pieces(head).map(move |steps| (head, steps))) {
-        let seconds = steps.epochs.end - steps.epochs.start + DETAILS_SECONDS;
-        if seconds > room {
-            batches.push(Vec::new());
-            room = SECONDS_ASKED;
-        }
-        room -= seconds;
-        batches.last_mut().expect("there was no room at first").push((head.id.clone(), head.began_at, steps));
-    }
-    batches
-}
-
-/// The pieces that cover an attack's curve. The head of one that goes on is up to a minute behind its recorder.
-fn pieces(head: &Head) -> impl Iterator<Item = Steps> + use<> {
-    let span = head.span();
-    let end = span.end + if head.ended_at.is_some() { 0 } else { 60 };
-    let starts = (span.start..end).step_by(Steps::MOST as usize);
-    starts.map(move |start| Steps { epochs: start..end.min(start + Steps::MOST), step: 1 })
 }

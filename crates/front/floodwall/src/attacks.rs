@@ -161,7 +161,9 @@ fn table(attacks: &[Attack]) -> Result<()> {
 }
 
 pub(crate) fn note_unheard(unheard: &[NodeName]) -> Result<()> {
-    unheard.iter().try_for_each(|name| output::line(format!("{name} did not answer, and may know more.")))
+    unheard.iter().try_for_each(|name| {
+        output::line(format!("{name} did not answer or is catching up, so there may be more."))
+    })
 }
 
 fn list(found: Attacks) -> Result<()> {

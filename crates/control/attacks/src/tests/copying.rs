@@ -135,7 +135,7 @@ impl Cluster {
     /// What one controller has on its own disk, with the curves.
     pub(super) async fn records(&self, name: &str) -> Vec<Record> {
         let attacks = &self.running[name].0;
-        let all = Question::List(Search { limit: usize::MAX, ..Search::default() });
+        let all = Question::Heads(Search { limit: usize::MAX, ..Search::default() });
         let heads = attacks.ask(&name.into(), all).await.unwrap().into_iter().map(|record| record.head);
         let steps = |head: crate::Head| Steps { epochs: head.span(), step: 1 };
         let get = move |database: &_| {
@@ -181,9 +181,10 @@ async fn a_copy_that_breaks_off_goes_on_from_where_it_was() {
 #[tokio::test(start_paused = true)]
 async fn a_long_curve_is_copied_whole_though_the_copy_breaks_off_inside_it() {
     let (mut cluster, mut record) = (Cluster::holding(0).await, whole_record());
+    // It takes more batches than are asked for at once.
     let quiet = record.curve.0[&(START + 70)];
-    record.curve.0.extend((START + 80..START + 86_400).map(|epoch| (epoch, quiet)));
-    record.head.ended_at = Some(Time::start_of(START + 86_399));
+    record.curve.0.extend((START + 80..START + 186_400).map(|epoch| (epoch, quiet)));
+    record.head.ended_at = Some(Time::start_of(START + 186_399));
     for name in NAMES {
         cluster.running[name].0.save(vec![record.clone()]).await.unwrap();
     }
@@ -196,7 +197,71 @@ async fn a_long_curve_is_copied_whole_though_the_copy_breaks_off_inside_it() {
     sleep(Duration::from_secs(5)).await;
     cluster.world.heal();
     cluster.wait_ready().await;
-    assert_eq!(cluster.records(NAMES[0]).await[0].curve.0.len(), 86_402);
+    assert_eq!(cluster.records(NAMES[0]).await[0].curve.0.len(), 186_402);
+}
+
+impl Cluster {
+    /// Its controllers are far apart, and have a history that is longer than a page and that each has copied from the others.
+    async fn with_a_history() -> Self {
+        let cluster = Self::holding(3 * crate::copying::PAGE as u32).await;
+        let ended_at = whole_record().head.last_known();
+        sleep(Duration::from_millis(ended_at.ms_since(cluster.world.now()).max(0) as u64 + 400_000)).await;
+        cluster
+            .world
+            .set_conditions(Conditions { delay: Duration::from_millis(75), ..Conditions::default() });
+        cluster
+    }
+
+    /// Waits until a controller is ready, and returns whether it has every record then.
+    async fn is_whole_once_ready(&self, name: &str) -> bool {
+        while !self.attacks(name).is_ready() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        self.attacks(name).has_caught_up()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_serves_before_it_has_copied_a_long_history_and_says_so() {
+    let mut cluster = Cluster::with_a_history().await;
+    for keeps_disk in [true, false] {
+        cluster.restart(NAMES[0], |file| keeps_disk.then_some(file)).await;
+        assert!(!cluster.is_whole_once_ready(NAMES[0]).await);
+        let search = async || {
+            cluster.attacks(NAMES[0]).search(Search { limit: 5, ..Search::default() }).await.unwrap()
+        };
+        let (found, mut count) = (search().await, 0);
+        assert_eq!((found.value.len(), found.unheard), (5, vec![NAMES[0].into()]));
+        cluster.attacks(NAMES[0]).survey(Search::default(), |_| count += 1).await.unwrap();
+        assert_eq!(count, 3 * crate::copying::PAGE);
+        cluster.wait_ready().await;
+        assert_eq!(search().await.unheard, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn controllers_that_restart_together_go_by_what_each_has_copied_before() {
+    let mut cluster = Cluster::with_a_history().await;
+    for name in NAMES {
+        cluster.restart(name, Some).await;
+    }
+    let each = futures_util::future::join_all(NAMES.map(|name| cluster.is_whole_once_ready(name)));
+    assert_eq!(each.await, [false; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn disks_that_are_replaced_in_turn_as_soon_as_each_is_ready_lose_no_record() {
+    let mut cluster = Cluster::with_a_history().await;
+    let (before, mut were_whole) = (cluster.records(NAMES[0]).await, Vec::new());
+    for name in NAMES.repeat(2) {
+        cluster.restart(name, |_| None).await;
+        were_whole.push(cluster.is_whole_once_ready(name).await);
+    }
+    assert_eq!(were_whole[..2], [false, true]);
+    sleep(Duration::from_secs(70)).await;
+    for name in NAMES {
+        assert!(cluster.records(name).await == before, "{name}");
+    }
 }
 
 /// Zeroes the file's header, and every page that names a record.

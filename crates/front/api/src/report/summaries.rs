@@ -138,8 +138,11 @@ impl Sheet {
 
     fn with(mut self, digest: &Digest, unheard: &[NodeName]) -> Self {
         let Digest { sum, outcomes, sizes, vectors, time_to_block, .. } = digest;
-        self.warnings
-            .extend(unheard.first().map(|_| "A controller did not answer, and may know more.".into()));
+        self.warnings.extend(
+            unheard
+                .first()
+                .map(|_| "A controller did not answer or is catching up, so there may be more.".into()),
+        );
         let going_on =
             if sum.going_on > 0 { format!(", {} not ended yet", sum.going_on) } else { String::new() };
         self.facts.push(("Attacks", format!("{}{going_on}", sum.attacks)));

@@ -56,7 +56,7 @@ pub struct Attacks {
     pub attacks: Vec<Attack>,
     /// Set if there are more. Give it as `before` to get them.
     pub next: Option<String>,
-    /// The controllers that did not answer. They may know more.
+    /// The controllers that did not answer, and the one asked while it is still copying the records. There may then be more.
     #[schema(value_type = Vec<String>)]
     pub unheard: Vec<NodeName>,
 }
@@ -80,7 +80,7 @@ pub struct Record {
     /// The seconds from one point of the curve to the next. A point holds the busiest of its seconds.
     pub step: i64,
     pub curve: Vec<CurvePoint>,
-    /// The controllers that did not answer. They may know more.
+    /// The controllers that did not answer, and the one asked while it is still copying the records. There may then be more.
     #[schema(value_type = Vec<String>)]
     pub unheard: Vec<NodeName>,
 }

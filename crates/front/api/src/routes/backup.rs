@@ -37,7 +37,7 @@ pub(super) async fn database(State(api): State<Api>, Path(name): Path<String>) -
     let name = OF_A_CONTROLLER.into_iter().find(|it| *it == name);
     let name = name.ok_or(Error::NotFound("a controller's databases are `raft` and `attacks`".into()))?;
     let is_ready = api.controller.roster().get(api.controller.name()).is_some_and(|it| it.ready);
-    is_ready.then_some(()).ok_or_else(Error::catching_up)?;
+    (is_ready && api.attacks.has_caught_up()).then_some(()).ok_or_else(Error::catching_up)?;
     image(api.controller.current_disk().await?, name).await
 }
 

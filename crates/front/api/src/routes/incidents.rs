@@ -100,7 +100,7 @@ pub struct Incidents {
     pub incidents: Vec<ListedIncident>,
     /// How many there are, whatever the limit.
     pub matching: usize,
-    /// The controllers that did not answer. They may know more.
+    /// The controllers that did not answer, and the one asked while it is still copying the records. There may then be more.
     #[schema(value_type = Vec<String>)]
     pub unheard: Vec<NodeName>,
 }
@@ -115,7 +115,7 @@ pub struct WholeIncident {
     /// The id of the one with the highest peak in bytes. A flood that the customer sent comes last.
     #[schema(value_type = String)]
     pub largest: RuleId,
-    /// The controllers that did not answer. They may know more.
+    /// The controllers that did not answer, and the one asked while it is still copying the records. There may then be more.
     #[schema(value_type = Vec<String>)]
     pub unheard: Vec<NodeName>,
 }

@@ -73,7 +73,7 @@ pub struct PeriodSummary {
     pub customers: Vec<CustomerSum>,
     /// The ten with the highest peaks in bytes.
     pub largest: Vec<Brief>,
-    /// The controllers that did not answer. They may know more.
+    /// The controllers that did not answer, and the one asked while it is still copying the records. There may then be more.
     #[schema(value_type = Vec<String>)]
     pub unheard: Vec<NodeName>,
 }

@@ -59,7 +59,9 @@ export function reportButton(path, describeFile) {
 
 /** @param {string[]} [unheard] */
 export function unheardNotices(unheard) {
-  return unheard?.map((name) => h(".notice.warn", null, `${name} did not answer, and may know more.`));
+  return unheard?.map((name) =>
+    h(".notice.warn", null, `${name} did not answer or is catching up, so there may be more.`),
+  );
 }
 
 /** @param {Sum} sum */
