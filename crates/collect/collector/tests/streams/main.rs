@@ -8,6 +8,7 @@ mod facts;
 mod fragments;
 mod links;
 mod moves;
+mod naps;
 mod newcomers;
 mod outages;
 mod pairs;

@@ -46,21 +46,22 @@ fn has_times(prints: &[u32]) -> bool {
 impl Prints {
     /// The parcel's records may be here `lag_ms` earlier. Only kin are sure to give their times alike.
     pub(super) fn look_for(&self, (sent, prints): (Stretch, &[u32]), lag_ms: i64, are_kin: bool) -> Has {
+        let found = |tried: usize| match tried == prints.len()
+            && (prints.is_empty() || !prints.len().is_multiple_of(PRINTS))
+        {
+            true => Has::All,
+            false => Has::Sample,
+        };
+        if let Some(tried) = self.have_in_place((sent, prints)) {
+            return found(tried);
+        }
         let places = [sent, sent.earlier_by(lag_ms)];
-        let is_within = |ms, printed: &Printed| places.iter().any(|place| printed.sent.is_within(ms, *place));
-        let mut near: Vec<_> = self.recent.iter().filter(|printed| is_within(REACH_MS, printed)).collect();
-        near.sort_by_key(|printed| !is_within(GUARD_MS / 4, printed));
-        let threshold = near.iter().map(|printed| printed.listed_up_to()).min().unwrap_or(u32::MAX);
+        let near = self.around(REACH_MS, &places);
+        let threshold = near.iter().map(|printed| printed.listed_up_to).min().unwrap_or(u32::MAX);
         let tried = &prints[..prints.partition_point(|print| *print <= threshold)];
         let is_here = |print: &u32| near.iter().any(|printed| printed.has(*print));
         if tried.iter().all(is_here) {
-            return if tried.len() == prints.len()
-                && (prints.is_empty() || !prints.len().is_multiple_of(PRINTS))
-            {
-                Has::All
-            } else {
-                Has::Sample
-            };
+            return found(tried.len());
         }
         let by_times = has_times(prints) || near.iter().any(|it| has_times(&it.prints));
         // If some are here, this is the right place. What has not come at all has not been counted either.

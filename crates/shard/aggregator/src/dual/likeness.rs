@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use floodwall_model::{Instant, Time};
 use floodwall_wire::dual::{MOST_PRINTS, PRINTS, Parcel, Stretch, UNTIMED};
+use smallvec::SmallVec;
 
 use super::GUARD_MS;
 use super::cadence::Cadence;
@@ -80,16 +81,21 @@ pub(super) struct Printed {
     /// When the unbroken run of sending that it is part of began.
     run_from: Time,
     pub(super) prints: Vec<u32>,
+    /// It lists all of its prints up to this one.
+    pub(super) listed_up_to: u32,
+    /// Two bits for each print, so that looking for one that is not here seldom reads them.
+    sieve: [u64; 8],
+}
+
+/// A print's word in a sieve, and its bits there. The lowest bit of a print is no hash, and the highest are mostly zero.
+fn bits_of(print: u32) -> (usize, u64) {
+    ((print >> 1) as usize % 8, 1 << ((print >> 4) % 64) | 1 << ((print >> 10) % 64))
 }
 
 impl Printed {
-    /// It lists all of its prints up to this one.
-    pub(super) fn listed_up_to(&self) -> u32 {
-        self.prints.last().copied().filter(|_| self.prints.len().is_multiple_of(PRINTS)).unwrap_or(u32::MAX)
-    }
-
     pub(super) fn has(&self, print: u32) -> bool {
-        self.prints.binary_search(&print).is_ok()
+        let (word, bits) = bits_of(print);
+        self.sieve[word] & bits == bits && self.prints.binary_search(&print).is_ok()
     }
 }
 
@@ -135,13 +141,18 @@ impl Prints {
         let run_from = self.extend_run(parcel.sent);
         self.serial += 1;
         self.through = self.through.max(parcel.sent.to);
-        let prints = parcel.prints.iter().copied().take(MOST_PRINTS).collect();
+        let (prints, mut sieve) = (parcel.prints[..parcel.prints.len().min(MOST_PRINTS)].to_vec(), [0; 8]);
+        prints.iter().map(|print| bits_of(*print)).for_each(|(word, bits)| sieve[word] |= bits);
+        let listed_up_to =
+            prints.last().copied().filter(|_| prints.len().is_multiple_of(PRINTS)).unwrap_or(u32::MAX);
         self.recent.push_back(Printed {
             serial: self.serial,
             arrived: now,
             sent: parcel.sent,
             run_from,
             prints,
+            listed_up_to,
+            sieve,
         });
         if self.recent.len() > KEPT.0 + self.of_the_lag {
             self.forget_oldest();
@@ -162,6 +173,31 @@ impl Prints {
         self.through = self.recent.iter().map(|printed| printed.sent.to).max().unwrap_or_default();
     }
 
+    /// How many of a parcel's prints can be tried among the newest parcels of its very time, if all of those are there. So it is
+    /// for nearly every parcel of a copy, and nothing else need then be read.
+    pub(super) fn have_in_place(&self, (sent, prints): (Stretch, &[u32])) -> Option<usize> {
+        let earlier = self.recent.iter().rev().skip_while(|it| it.sent.from > sent.to);
+        let near = SmallVec::<[_; 4]>::from_iter(earlier.take_while(|it| it.sent.to >= sent.from));
+        let threshold = near.iter().map(|it| it.listed_up_to).min()?;
+        let tried = &prints[..prints.partition_point(|print| *print <= threshold)];
+        tried.iter().all(|print| near.iter().any(|it| it.has(*print))).then_some(tried.len())
+    }
+
+    /// The parcels within `ms` of some places, the nearest first.
+    pub(super) fn around(&self, ms: i64, places: &[Stretch]) -> SmallVec<[&Printed; 48]> {
+        let (mut around, mut nearest) = (SmallVec::new(), 0);
+        let is_within = |ms, printed: &Printed| places.iter().any(|place| printed.sent.is_within(ms, *place));
+        for printed in self.recent.iter().filter(|printed| is_within(ms, printed)) {
+            around.push(printed);
+            if is_within(0, printed) {
+                let last = around.len() - 1;
+                around.swap(nearest, last);
+                nearest += 1;
+            }
+        }
+        around
+    }
+
     /// Whether a print of one of these parcels may stand for any number of packets, because another has it too. A load
     /// balancer would send some of those to each collector.
     fn repeats(&self, print: u32, of: &Printed) -> bool {
@@ -179,10 +215,11 @@ impl Prints {
     ) -> Option<Outcome> {
         let (sent, run_from) = (other.sent.earlier_by(lag_ms), other.run_from.plus_ms(-lag_ms));
         let near = |ms| self.recent.iter().filter(move |printed| printed.sent.is_within(ms, sent));
-        let threshold = near(GUARD_MS).map(Printed::listed_up_to).min()?;
+        let threshold = near(GUARD_MS).map(|printed| printed.listed_up_to).min()?;
         let tried = other.prints.iter().filter(|print| **print <= threshold);
         // Wider, so that a copy is still recognised if the two collectors disagree about the router's clock.
-        let is_here = |print: u32| near(10 * GUARD_MS).any(|printed| printed.has(print));
+        let around = self.around(10 * GUARD_MS, &[sent]);
+        let is_here = |print: u32| around.iter().any(|printed| printed.has(print));
         let (mut count, mut found, mut repeated, mut has_times) = (0, 0, 0, false);
         for (print, is_here) in tried.map(|print| (*print, is_here(*print))) {
             let repeats = theirs.repeats(print, other);
@@ -238,6 +275,11 @@ impl Votes {
         self.missed > 0
     }
 
+    /// Whether they are settled, and nothing has been missed. One more match then changes nothing.
+    pub(super) fn are_spotless(self) -> bool {
+        self.missed == 0 && self.found >= SETTLED.0 && self.streak > 0
+    }
+
     /// Passes over the parcels so far.
     pub(super) fn abstain(&mut self, ours: &Prints) {
         self.tried_through = ours.serial;
@@ -291,7 +333,7 @@ impl Votes {
         &mut self,
         ours: &Prints,
         (theirs, other_way): (&Prints, Self),
-        lag_ms: i64,
+        (lag_ms, are_twins): (i64, bool),
         read_at: Time,
         now: Instant,
     ) {
@@ -305,6 +347,13 @@ impl Votes {
             }
             self.tried_through = printed.serial;
             if self.found + self.missed >= SETTLED.0 && now - self.voted_at < SETTLED.1 {
+                continue;
+            }
+            if are_twins
+                && self.are_spotless()
+                && theirs.have_in_place((printed.sent, &printed.prints)).is_some_and(|tried| tried > 0)
+            {
+                self.voted_at = now;
                 continue;
             }
             let holds = |lag_ms| {

@@ -7,14 +7,15 @@
 //! An older feed that instead ends where the new one's sequence numbers begin is its *predecessor*: the same export, before
 //! it moved off a slower path. Its last seconds lie on the new feed's first, so the two are never added.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use floodwall_alarm::Feed;
 use floodwall_model::Instant;
 
-use super::receivers::{PRESENCE, Receiver, VETTING};
+use super::choice::VETTING;
+use super::maps::Families;
+use super::receiver::{PRESENCE, Receiver};
 
 /// Over a shorter lag, a sum is found out before it can cross a limit. A longer one is taken for another clock.
 const LAGS_MS: RangeInclusive<i32> = 250..=5_000;
@@ -65,26 +66,20 @@ impl Newcomer {
     }
 
     /// Returns whether it is still held against anything.
-    pub(super) fn handle_time(&mut self, feed: Feed, all: &BTreeMap<Feed, Receiver>, now: Instant) -> bool {
+    pub(super) fn handle_time(&mut self, feed: Feed, all: &Families<Receiver>, now: Instant) -> bool {
         let vetted_at = self.since + self.longest_lag + VETTING;
         if now < vetted_at {
             return true;
         }
         self.is_vetted = true;
         self.elders.retain(|elder| {
-            all.get(&feed).zip(all.get(elder)).is_some_and(|(new, old)| carries_on(new, old))
+            all.get(feed).zip(all.get(*elder)).is_some_and(|(new, old)| carries_on(new, old))
         });
         !self.elders.is_empty() && now < vetted_at + SUCCESSION
     }
 
     /// Returns whether it has other elders than before.
-    pub(super) fn observe(
-        &mut self,
-        feed: Feed,
-        lead: u32,
-        all: &BTreeMap<Feed, Receiver>,
-        now: Instant,
-    ) -> bool {
+    pub(super) fn observe(&mut self, feed: Feed, lead: u32, all: &Families<Receiver>, now: Instant) -> bool {
         let ahead_of = |other: u32| lead.wrapping_sub(other).cast_signed();
         if self.is_vetted || self.lead.is_some_and(|before| ahead_of(before) < GROWTH_MS) {
             return false;
@@ -92,7 +87,7 @@ impl Newcomer {
         let older = all.iter().filter(|(_, it)| !it.is_new && now - it.heard_at < PRESENCE);
         // Two declared exports are one router's, and then nothing is left to learn, or two routers'.
         let older = older.filter(|(other, _)| !(feed.is_declared() && other.is_declared()));
-        let lags = older.filter_map(|(feed, it)| Some((*feed, ahead_of(it.lead?))));
+        let lags = older.filter_map(|(feed, it)| Some((feed, ahead_of(it.lead?))));
         let (elders, lags): (Vec<_>, Vec<_>) = lags.filter(|(_, lag)| LAGS_MS.contains(lag)).unzip();
         self.lead = Some(lead);
         self.longest_lag = Duration::from_millis(lags.into_iter().max().unwrap_or(0) as u64);

@@ -4,16 +4,16 @@
 //! those. It hears of a handover only afterwards, and may have been paused or cut off. So this goes by when the records were sent,
 //! and not by what anybody was told.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use floodwall_alarm::{Feed, Relation};
 use floodwall_model::{Epoch, Instant};
 use floodwall_wire::alarm::Alarm;
-use rangemap::RangeSet;
+use foldhash::HashMap;
 
-use super::receivers::widen;
+use super::receiver::widen;
+use super::spans::Spans;
 use super::{Arbiter, Delivery, GUARD_MS};
 use crate::streams::CollectorId;
 
@@ -30,8 +30,8 @@ pub(crate) enum Doubled {
 /// The sending times of a shared feed's records, each widened by half a guard.
 #[derive(Default)]
 struct Sent {
-    totalled: RangeSet<i64>,
-    spared: RangeSet<i64>,
+    totalled: Spans,
+    spared: Spans,
     /// Whether its last alarm called it spare, and when that came.
     last: (bool, Instant),
 }
@@ -41,15 +41,15 @@ pub(crate) struct Spares {
     /// The replica is short of time, so deltas come late and unevenly, and a handover in the windows shows nothing.
     pub(crate) is_behind: bool,
     now: Instant,
-    feeds: BTreeMap<Feed, Sent>,
+    feeds: HashMap<Feed, Sent>,
     needed: Vec<(CollectorId, Range<Epoch>, bool)>,
 }
 
 impl Spares {
-    pub(super) fn tidy(&mut self, forgotten: &Range<i64>, is_shared: impl Fn(&Feed) -> bool) {
+    pub(super) fn tidy(&mut self, remembered: i64, is_shared: impl Fn(&Feed) -> bool) {
         self.feeds.retain(|feed, sent| {
-            sent.totalled.remove(forgotten.clone());
-            sent.spared.remove(forgotten.clone());
+            sent.totalled.forget_before(remembered);
+            sent.spared.forget_before(remembered);
             is_shared(feed)
         });
     }
@@ -81,7 +81,7 @@ impl Arbiter {
                 }),
             };
             let doubling =
-                self.receivers.relations(feed).take_while(|_| !is_spare).find(|it| has_totalled(*it));
+                if is_spare { None } else { self.receivers.relations(feed).find(|it| has_totalled(*it)) };
             is_doubled |= doubling.is_some();
             copies += usize::from(matches!(doubling, Some((_, Relation::Rival { .. }))));
             spares += usize::from(is_spare);
@@ -129,7 +129,7 @@ impl Arbiter {
     /// The collectors with a spare feed whose counted copy is losing much.
     pub(crate) fn fuller_spares(&self) -> impl Iterator<Item = CollectorId> {
         self.shared
-            .iter()
+            .difference(&self.calm)
             .filter(|feed| self.receivers.is_spare_and_fuller(**feed))
             .map(|feed| feed.collector)
     }

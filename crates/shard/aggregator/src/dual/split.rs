@@ -8,7 +8,8 @@ use floodwall_alarm::Feed;
 use floodwall_wire::dual::Comparison;
 
 use super::likeness::Likeness;
-use super::receivers::{PRESENCE, Receivers};
+use super::receiver::PRESENCE;
+use super::receivers::Receivers;
 
 /// Two exports are compared for as long as a new one warms up.
 pub(crate) const COMPARED_AFTER: Duration = Duration::from_secs(5);
@@ -25,14 +26,14 @@ impl Receivers {
     /// sparse it is, until it has moved or is forgotten.
     pub(super) fn comparison(&self, is_compared: impl Fn(Feed) -> bool) -> Comparison {
         let mut routers = BTreeMap::<_, Vec<_>>::new();
-        for (feed, receiver) in self.all.iter().filter(|(feed, _)| !self.has_moved(**feed)) {
+        for (feed, receiver) in self.all.iter().filter(|(feed, _)| !self.has_moved(*feed)) {
             let Some(exporter) = receiver.exporter else { continue };
             let router =
                 if feed.is_declared() { Router::Declared { kin: feed.kin } } else { Router::At(exporter) };
-            routers.entry(router).or_default().push((*feed, exporter));
+            routers.entry(router).or_default().push((feed, exporter));
         }
         let mut comparison = Comparison::default();
-        let export = |(feed, exporter): &(Feed, IpAddr)| (*exporter, self.all[feed].rank.1.clone());
+        let export = |(feed, exporter): &(Feed, IpAddr)| (*exporter, self.all[*feed].rank.1.clone());
         for feeds in
             routers.values().filter(|feeds| feeds.iter().any(|(it, _)| it.collector != feeds[0].0.collector))
         {
@@ -55,11 +56,11 @@ impl Receivers {
     fn has_all_of(&self, copy: Feed, feed: Feed) -> bool {
         let misses = |one, other| self.votes(one, other).is_often_missed();
         let is_tried = |one, other| {
-            self.all[&one].clued_at.is_some_and(|[first, last]| last - first >= PRESENCE)
+            self.all[one].clued_at.is_some_and(|[first, last]| last - first >= PRESENCE)
                 && !misses(one, other)
         };
         match self.likeness(feed, copy) {
-            _ if self.surplus(feed, copy).is_possible(self.all[&feed].heard_at) => false,
+            _ if self.surplus(feed, copy).is_possible(self.all[feed].heard_at) => false,
             // Only kin are sure to give a record the same print.
             Likeness::Copies => feed.kin != copy.kin || !misses(feed, copy),
             Likeness::Different | Likeness::SeemDifferent => false,

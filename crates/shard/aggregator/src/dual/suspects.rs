@@ -9,7 +9,8 @@ use floodwall_model::{Ground, Instant, Suspicion};
 use floodwall_wire::dual::Machine;
 
 use super::likeness::Likeness;
-use super::receivers::{LONGEST_LAG_MS, PRESENCE, Receivers};
+use super::receiver::{LONGEST_LAG_MS, PRESENCE};
+use super::receivers::Receivers;
 
 /// The most that a replica reports.
 const MOST: usize = 256;
@@ -21,7 +22,7 @@ impl Receivers {
         let mut add = |one: IpAddr, other: IpAddr, ground| {
             all.insert(Suspicion { exporter: one.min(other), other: one.max(other), ground });
         };
-        let peers = self.all.keys().flat_map(|feed| self.peers(*feed).map(|(other, _)| (*feed, other)));
+        let peers = self.all.feeds().flat_map(|feed| self.peers(feed).map(move |(other, _)| (feed, other)));
         let doubted = peers.filter(|(one, other)| one < other).map(|pair| (pair, self.doubt_of_peers(pair)));
         let alike = self.links.alike().map(|pair| (pair, doubt_of_like(pair)));
         let far = self.out_of_reach(now).into_iter().map(|pair| (pair, Some(Ground::FarApart)));
@@ -36,9 +37,9 @@ impl Receivers {
             let feeds = self.all.iter().filter(|(feed, it)| {
                 !feed.is_declared()
                     && (it.machine == Machine::Agent) == is_sflow
-                    && self.peers(**feed).all(|(_, peer)| (peer.machine == Machine::Agent) == is_sflow)
+                    && self.peers(*feed).all(|(_, peer)| (peer.machine == Machine::Agent) == is_sflow)
             });
-            feeds.filter_map(|(feed, _)| self.sender(*feed, now)).collect()
+            feeds.filter_map(|(feed, _)| self.sender(feed, now)).collect()
         };
         exporters(true).intersection(&exporters(false)).for_each(|it| add(*it, *it, Ground::TwoSamplers));
         all.into_iter().take(MOST).collect()
@@ -48,8 +49,8 @@ impl Receivers {
     /// odder of its pair, so one wrong clock makes one pair.
     fn out_of_reach(&self, now: Instant) -> Vec<(Feed, Feed)> {
         let sending =
-            self.all.iter().filter(|(feed, _)| !feed.is_declared() && self.sender(**feed, now).is_some());
-        let mut clocks: Vec<_> = sending.filter_map(|(feed, it)| Some((it.shared_clock()?, *feed))).collect();
+            self.all.iter().filter(|(feed, _)| !feed.is_declared() && self.sender(*feed, now).is_some());
+        let mut clocks: Vec<_> = sending.filter_map(|(feed, it)| Some((it.shared_clock()?, feed))).collect();
         clocks.sort_unstable();
         let apart = |one: u32, other: u32| i64::from(one.wrapping_sub(other).cast_signed()).abs();
         let mut pairs = Vec::new();
@@ -63,7 +64,7 @@ impl Receivers {
                 let may_be_copy = |((_, offset), other): &&((_, u32), Feed)| {
                     oddness(*offset) <= oddness(own)
                         && !feed.is_presumed_copy_of(*other)
-                        && self.all[&feed].is_one_machine_with(&self.all[other]) != Some(false)
+                        && self.all[feed].is_one_machine_with(&self.all[*other]) != Some(false)
                 };
                 if !far.clone().any(|(_, other)| self.links.are_linked(feed, *other)) {
                     pairs.extend(far.find(may_be_copy).map(|(_, other)| (feed, *other)));
@@ -75,13 +76,13 @@ impl Receivers {
 
     /// The exporter of a feed that is sending, and has been for long enough to be judged.
     pub(super) fn sender(&self, feed: Feed, now: Instant) -> Option<IpAddr> {
-        let receiver = self.all.get(&feed)?;
+        let receiver = self.all.get(feed)?;
         let [first, last] = receiver.clued_at?;
         receiver.exporter.filter(|_| last - first >= PRESENCE && now - last < PRESENCE)
     }
 
     fn doubt_of_peers(&self, (one, other): (Feed, Feed)) -> Option<Ground> {
-        let (own, peer) = (&self.all[&one], &self.all[&other]);
+        let (own, peer) = (&self.all[one], &self.all[other]);
         match self.likeness(one, other) {
             Likeness::Copies => self.belie_declaration(one, other).then_some(Ground::CopiesDiffer),
             Likeness::Unknown => (own.stands_by || peer.stands_by).then_some(Ground::Undecided),

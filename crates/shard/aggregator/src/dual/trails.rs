@@ -11,8 +11,8 @@ use floodwall_model::Time;
 use floodwall_wire::dual::{Clues, IS_IPV6, Run};
 use foldhash::HashMap;
 
-use super::links::SAME_TURN_MS;
-use super::receivers::LONGEST_LAG_MS;
+use super::holders::SAME_TURN_MS;
+use super::receiver::LONGEST_LAG_MS;
 
 /// The records in a passage.
 const PASSAGE: usize = 24;
