@@ -64,6 +64,11 @@ impl Cells {
         self.inner_cell(prefix).map_or(self.own, |(_, classes)| classes)
     }
 
+    /// Whether a narrower attack's cell lies inside a prefix.
+    pub fn is_cut(&self, prefix: IpNet) -> bool {
+        inside(&self.inner, prefix).next().is_some()
+    }
+
     /// The attack's traffic as a signed sum of whole prefixes: for each, the classes to add and those to take away.
     pub fn terms(&self) -> impl Iterator<Item = (IpNet, ClassSet, ClassSet)> {
         let inner = self.inner.iter().map(|(cell, classes)| {

@@ -146,8 +146,8 @@ fn record() -> Vec<(Time, Vec<(u16, Alarm)>)> {
     (1..=10_000 / TICK_MS).map(|nth| began.plus_ms(nth * TICK_MS)).map(tick).collect()
 }
 
-fn descriptions(alarm: &Alarm) -> impl Iterator<Item = &Description> {
-    alarm.looks.iter().flat_map(|it| &it.descriptions)
+fn descriptions(alarm: &Alarm) -> impl Iterator<Item = Description> {
+    alarm.looks.iter().flat_map(|it| it.descriptions.iter()).filter_map(|it| it.unpack())
 }
 
 #[inline(never)]

@@ -9,14 +9,15 @@ use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
 /// Beyond this many threads, the work that only one can do is the limit.
 const MOST_THREADS: usize = 12;
-/// A batch is shared only if it has work for this many threads, which ordinary loads seldom have.
+/// Helpers are started only for a batch that has work for this many threads, which ordinary loads seldom have. While they
+/// last, they take part in smaller ones too.
 const FEWEST_THREADS: usize = 5;
 /// The helpers end once [`tend_helpers`] has been called this often since their last batch.
 const IDLE_CALLS: u32 = 20;
 
 /// So many items are worth waking a helper for, if each is a target's whole log, or one sum.
 pub const TARGETS: usize = 32;
-pub(crate) const SUMS: usize = 16_384;
+pub(crate) const SUMS: usize = 4096;
 
 static HELPERS: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS) - 1);
@@ -37,27 +38,27 @@ pub fn tend_helpers(is_rationed: bool) {
     }
 }
 
-fn helpers() -> Option<Arc<ThreadPool>> {
+fn helpers(threads: usize) -> Option<Arc<ThreadPool>> {
     let mut crew = CREW.lock().unwrap();
-    crew.idle_calls = 0;
-    if crew.pool.is_none() && !crew.is_rationed && *HELPERS > 0 {
-        let builder = ThreadPoolBuilder::new().num_threads(*HELPERS).thread_name(|_| "detect".into());
-        crew.pool = Some(builder.build().expect("threads can be started").into());
+    if threads >= FEWEST_THREADS {
+        crew.idle_calls = 0;
+        if crew.pool.is_none() && !crew.is_rationed && *HELPERS > 0 {
+            let builder = ThreadPoolBuilder::new().num_threads(*HELPERS).thread_name(|_| "detect".into());
+            crew.pool = Some(builder.build().expect("threads can be started").into());
+        }
     }
     crew.pool.clone()
 }
 
-/// Into how many parts so many items are worth dividing.
-pub(crate) fn parts(items: usize, items_a_thread: usize) -> usize {
-    Some(items / items_a_thread)
-        .filter(|threads| *threads >= FEWEST_THREADS)
-        .map_or(1, |it| it.min(MOST_THREADS))
+/// How many of some items are worth a thread, if they have so much work together, and so much work is.
+pub(crate) fn each_of(items: usize, work: usize, work_a_thread: usize) -> usize {
+    (items * work_a_thread / work.max(1)).max(1)
 }
 
 /// Calls `work` once for each item, in any order, and returns when all are done.
 pub fn spread<T: Send>(items: &mut [T], items_a_thread: usize, work: impl Fn(&mut T) + Sync) {
-    let threads = parts(items.len(), items_a_thread);
-    let Some(helpers) = (threads > 1).then(helpers).flatten() else {
+    let threads = (items.len() / items_a_thread).min(MOST_THREADS);
+    let Some(helpers) = (threads > 1).then(|| helpers(threads)).flatten() else {
         return items.iter_mut().for_each(work);
     };
     let handfuls = Mutex::new(items.chunks_mut(items_a_thread.div_ceil(8)));

@@ -257,7 +257,8 @@ impl Traffic {
             return Self { own, sampled: seen.sampled.only(classes), judged: seen.classes.clone() };
         }
         let with_unruled = detector.with_unruled(target, epoch);
-        let (own, sampled) = detector.traffic(target, epoch, |part| cells.classes_at(part));
+        let (own, sampled) =
+            detector.traffic(target, epoch, |part| cells.classes_at(part), |part| cells.is_cut(part));
         Self {
             own,
             sampled,

@@ -9,24 +9,20 @@
 //! A host that has waited long enough for a proof starts with an [excerpt](super::excerpts), and in a storm most are made to.
 //! `journal/admission.md` and `journal/excerpts.md` have the measurements.
 
-use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
-use std::hash::BuildHasher;
-use std::net::IpAddr;
 use std::ops::Range;
 
 use floodwall_model::{ClassSet, Time};
-use floodwall_wire::alarm::Signs;
-use foldhash::quality::FixedState;
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 
 use super::Detector;
 use super::excerpts::Excerpt;
+use super::marks::hash_of_target;
 use super::repeat::FRESH_MS;
 use super::track::TRIAL_MS;
-use crate::{backfill_ms, bits_of, is_host};
+use crate::{backfill_ms, is_host};
 
 /// So many hosts may be on their way at once.
 const CREDIT: usize = 1024;
@@ -100,23 +96,10 @@ pub(super) struct Admission {
     hushed: (HashSet<u64>, Time),
 }
 
-#[inline]
-fn hash_of(host: IpAddr) -> u64 {
-    FixedState::default().hash_one(bits_of(host))
-}
-
 impl Admission {
-    /// Those of some signs that can tell anything new. In a storm, the rest would take half of the replica's time.
-    pub(super) fn unhushed<'a, const N: usize>(&self, signs: &'a Signs<N>) -> Cow<'a, Signs<N>>
-    where
-        IpAddr: From<[u8; N]>,
-    {
-        match &self.hushed.0 {
-            hushed if hushed.is_empty() => Cow::Borrowed(signs),
-            hushed => {
-                Cow::Owned(signs.only(|it| it.weights[0] == 0 || !hushed.contains(&hash_of(it.host.into()))))
-            }
-        }
+    /// The hashes of the hosts whose signs can tell nothing new. In a storm, those would take half of the replica's time.
+    pub(super) fn hushed(&self) -> &HashSet<u64> {
+        &self.hushed.0
     }
 }
 
@@ -167,7 +150,7 @@ impl Detector {
 
     fn hush(&mut self, target: IpNet) {
         if self.watchlist.is_scarce && is_host(target) {
-            self.admission.hushed.0.insert(hash_of(target.addr()));
+            self.admission.hushed.0.insert(hash_of_target(target));
         }
     }
 

@@ -52,6 +52,11 @@ impl Aside {
         ranges.filter_map(|range| Some((range, *self.ranges.get(&range)?)))
     }
 
+    /// Whether any range lies in or around a prefix.
+    pub(super) fn touches(&self, prefix: IpNet) -> bool {
+        self.around(prefix).next().is_some() || inside(&self.ranges, prefix).next().is_some()
+    }
+
     /// Says of the traffic to each part of `whole` whether it is set aside.
     pub(super) fn within(&self, whole: IpNet) -> impl Fn(IpNet, Tag) -> bool {
         let join = |all: [ClassSet; 2], (_, own): (IpNet, [ClassSet; 2])| [all[0] | own[0], all[1] | own[1]];

@@ -4,7 +4,7 @@
 //! they prove no wider target's flood, and a rule widens by itself only if they are over its own target's limit. Many rules can
 //! each have too few of them for that. Once those together are over the limit of a target around them, the rules must stop them surely.
 
-use floodwall_model::{Row, Selector, Time, Volume};
+use floodwall_model::{Blend, Row, Selector, Time, Volume};
 use floodwall_wire::alarm::{Description, Specimen};
 use foldhash::HashMap;
 use ipnet::IpNet;
@@ -56,6 +56,12 @@ impl Blur {
             is_over || level_ms > full_ms
         })
     }
+}
+
+/// Whether [`Blur`] can have any use for a description.
+pub(super) fn may_be_blurred(description: &Description) -> bool {
+    description.reach.is_none()
+        && description.specimens.iter().any(|it| it.portion.shape.headers().blend == Blend::Uneven)
 }
 
 /// The same selectors with any length.

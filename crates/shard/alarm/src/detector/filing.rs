@@ -11,13 +11,13 @@ use super::Detector;
 use super::series::Piece;
 use super::track::{Test, Track};
 use super::tree::{Node, wider};
-use crate::crew::{SUMS, parts, spread};
+use crate::crew::{SUMS, each_of, spread};
 use crate::is_wide;
 
 /// The end of a log is fetched so many pieces ahead.
 const AHEAD: usize = 6;
 /// A batch of so many pieces is sorted onto so many shelves, each of whose nodes fit the processor's cache.
-pub(super) const LARGE_BATCH: usize = 4096;
+const LARGE_BATCH: usize = 4096;
 const SHELVES: usize = 128;
 /// Its memory is kept for this long.
 const KEPT_MS: i64 = 5000;
@@ -156,7 +156,7 @@ impl Detector {
             shelves.extend((!arrivals.is_empty()).then_some(shelf));
             nodes = others;
         }
-        let shelves_a_thread = (shelves.len() / parts(arrivals.len(), SUMS)).max(1);
+        let shelves_a_thread = each_of(shelves.len(), arrivals.len(), SUMS);
         spread(&mut shelves, shelves_a_thread, |shelf| shelf.file(now));
         let (due, rest): (Vec<_>, Vec<_>) = shelves.into_iter().map(|shelf| (shelf.due, shelf.rest)).unzip();
         due.into_iter().flatten().for_each(|(due, target)| self.agenda.enter(target, due));

@@ -2,10 +2,12 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::hash::{Hash, Hasher};
+use std::ops::{BitXor, Range};
 use std::sync::{Arc, Mutex};
 
 use floodwall_wire::alarm::Tag;
+use foldhash::HashMap;
 use ipnet::IpNet;
 use itertools::Itertools;
 use prefetch_index::prefetch_index;
@@ -17,8 +19,9 @@ use super::series::{Age, Amount, Grade, Piece, Series, Share, Slice, extent, sec
 use super::shortfall::Refused;
 use super::thin::{self, Thin};
 pub(super) use crate::HORIZON;
-use crate::SECOND;
 use crate::combiner::Combiner;
+use crate::scale::Scale;
+use crate::{SECOND, bits_of};
 
 /// A piece stays recent for this many foldings.
 const RECENT_FOLDS: usize = 3;
@@ -30,8 +33,35 @@ pub(super) const TENTH: Slice = SECOND / 10;
 const FINE: Slice = 20 * SECOND;
 const FOLDS_PER_COARSENING: u8 = 4;
 
-/// Traffic by what it went to, its first slice, the one after its last, its slack and margin, and its kind.
-type Folded = Combiner<(IpNet, Slice, Slice, ([u16; 2], [u8; 2], Thin), (Tag, Grade)), Amount>;
+/// All that the past keeps of a piece's time and kind.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Placing {
+    start: Slice,
+    end: Slice,
+    slack: u16,
+    margin: u16,
+    caution: [u8; 2],
+    thin: Thin,
+    kind: (Tag, Grade),
+}
+
+impl Hash for Placing {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let (Tag(tag), grade) = self.kind;
+        state.write_u64(
+            u64::from(self.start as u16) << 48
+                | u64::from(self.end as u16) << 32
+                | u64::from(self.slack) << 16
+                | u64::from(tag) << 8
+                | u64::from(self.thin.0),
+        );
+        grade.hash(state);
+    }
+}
+
+/// Traffic by the narrower prefix that it is kept under, if any.
+type Folded = Combiner<(Option<IpNet>, Placing), Amount>;
 
 thread_local! {
     /// Kept from one folding to the next for its memory.
@@ -169,9 +199,34 @@ impl Log {
         self.forgot_before = self.forgot_before.max(forgotten.map(|past| past.end).max());
     }
 
-    /// Moves the oldest of the recent pieces to the past, where each goes under the prefix that `part_of` gives. Call it
-    /// every two seconds.
-    pub(super) fn fold(&mut self, copies: &Copies, now: Slice, part_of: impl Fn(&Piece) -> IpNet) {
+    /// The prefixes of some length whose recent pieces have at least the load that `least` gives for that of all.
+    pub(super) fn heavy(&self, length: u8, scale: &Scale, least: impl Fn(f32) -> f32) -> Vec<IpNet> {
+        let load = |Piece { share, .. }: &Piece| scale.load(share.tag.class(), share.sums);
+        let cell = |Piece { host, .. }: &Piece| {
+            let host_bits = IpNet::from(*host).prefix_len().saturating_sub(length);
+            let bits = bits_of(*host).unbounded_shr(host_bits.into());
+            (bits as u64 ^ (bits >> 64) as u64).to_le_bytes().into_iter().fold(0, BitXor::bitxor) as usize
+        };
+        // Few are heavy, and those that share a light cell are not.
+        let (mut cells, mut sums) = ([0.0; 256], HashMap::<_, f32>::default());
+        self.recent.iter().for_each(|piece| cells[cell(piece)] += load(piece));
+        let least = least(cells.iter().sum());
+        if cells.iter().any(|sum| *sum >= least) {
+            for piece in self.recent.iter().filter(|piece| cells[cell(piece)] >= least) {
+                *sums.entry(IpNet::new_assert(piece.host, length).trunc()).or_default() += load(piece);
+            }
+        }
+        sums.into_iter().filter(|(_, sum)| *sum >= least).map(|(prefix, _)| prefix).collect()
+    }
+
+    /// Moves the oldest of the recent pieces to the past. Each goes under the log's own prefix, or under the narrower one that
+    /// is given for what it went to. Call it every two seconds.
+    pub(super) fn fold(
+        &mut self,
+        copies: &Copies,
+        now: Slice,
+        part_of: (IpNet, impl Fn(IpNet) -> Option<IpNet>),
+    ) {
         if let Some(is_rival) = copies.rivals_of_first(self, self.marks[0]) {
             let short = copies.unmatched(self, Slice::MIN..Slice::MAX, &is_rival);
             self.short.extend(short);
@@ -195,20 +250,34 @@ impl Log {
         }
     }
 
-    fn move_to_past(&mut self, due: usize, part_of: impl Fn(&Piece) -> IpNet, sums: &mut Folded) {
+    fn move_to_past(
+        &mut self,
+        due: usize,
+        (prefix, part_of): (IpNet, impl Fn(IpNet) -> Option<IpNet>),
+        sums: &mut Folded,
+    ) {
         let tenth = |slice: Slice| slice.div_euclid(TENTH) * TENTH;
         for piece @ Piece { share, .. } in self.recent.drain(..due) {
             let (start, end) = match share.slack {
                 0 => (tenth(share.first()), tenth(share.last) + TENTH),
                 _ => (share.first(), share.last + 1),
             };
-            let blur = ([share.slack, share.margin], share.caution, share.thin);
-            *sums.entry((part_of(&piece), start, end, blur, share.kind())) += share.amount();
+            let placing = Placing {
+                start,
+                end,
+                slack: share.slack,
+                margin: share.margin,
+                caution: share.caution,
+                thin: share.thin,
+                kind: share.kind(),
+            };
+            *sums.entry((part_of(piece.to(prefix)), placing)) += share.amount();
         }
         let parts = Arc::make_mut(&mut self.past);
-        for ((to, start, end, ([slack, margin], caution, thin), kind), amount) in
+        for ((to, Placing { start, end, slack, margin, caution, thin, kind }), amount) in
             sums.entries().iter().copied()
         {
+            let to = to.unwrap_or(prefix);
             let place = parts.binary_search_by_key(&to, |past| past.to).unwrap_or_else(|place| {
                 parts.reserve_exact(1);
                 parts.insert(place, Past { to, shares: Vec::new(), end });

@@ -6,8 +6,9 @@ use floodwall_model::chance::Samples;
 use floodwall_model::{FURTHEST_AHEAD_MS, Level, Plan, Time};
 use floodwall_wire::alarm::{Alarm, OF_CUSTOMER, Run, SLICE_MS, Signs, Sum, Tag, Total};
 
-use super::filing::{Arrival, LARGE_BATCH, Terms};
+use super::filing::{Arrival, Terms};
 use super::log::HORIZON;
+use super::marks::for_each_batch;
 use super::series::{Age, Amount, Grade, Piece, Share, Slice};
 use super::thin::Thin;
 use super::warmth::Warm;
@@ -19,7 +20,7 @@ const AHEAD: Slice = (FURTHEST_AHEAD_MS / SLICE_MS) as Slice;
 /// A replica that is behind by more than this spends its time on new floods. Those that it has proved need none to stay
 /// blocked, and their rules are held for as long as their readings lack anything.
 const STALE_MS: i64 = 250;
-/// A replica that is pressed files several alarms at once, up to about so many sums, since they are for the same nodes.
+/// The alarms between two polls are filed at once, up to about so many sums, since they are for the same nodes.
 const FILED_TOGETHER: usize = 330_000;
 
 impl Detector {
@@ -72,9 +73,7 @@ impl Detector {
         }
         self.pieces = pieces;
         alarm.looks.iter().for_each(|looks| self.unfiled.add(collector, read, looks));
-        let is_pressed = (self.watchlist.is_scarce || self.is_behind || self.pieces.len() >= LARGE_BATCH)
-            && !self.ration.is_on;
-        if !is_pressed || self.pieces.len() >= FILED_TOGETHER {
+        if self.pieces.len() >= FILED_TOGETHER {
             self.file();
         }
     }
@@ -88,8 +87,12 @@ impl Detector {
     /// Adds spare signs to each other.
     pub(super) fn add_signs_apart(&mut self, (v4, v6): &(Signs<4>, Signs<16>)) {
         let (plan, times, mut warm) = (self.plan.clone(), (self.newest_quarter(), self.now), Vec::new());
-        self.spares.warmth.count(&self.admission.unhushed(v4), times, &mut warm);
-        self.spares.warmth.count(&self.admission.unhushed(v6), times, &mut warm);
+        for_each_batch(v4, self.admission.hushed(), |marks| {
+            self.spares.warmth.count(marks, times, &mut warm)
+        });
+        for_each_batch(v6, self.admission.hushed(), |marks| {
+            self.spares.warmth.count(marks, times, &mut warm)
+        });
         warm.into_iter().for_each(|warm| self.watch_warm(&plan, warm));
     }
 
@@ -101,10 +104,11 @@ impl Detector {
     where
         IpAddr: From<[u8; N]>,
     {
-        let signs = &*self.admission.unhushed(signs);
-        let mut warm = std::mem::take(&mut self.warm);
-        self.warmth.count(signs, (self.newest_quarter(), self.now), &mut warm);
-        self.carriers.count(collector, signs, self.now);
+        let (mut warm, times) = (std::mem::take(&mut self.warm), (self.newest_quarter(), self.now));
+        for_each_batch(signs, self.admission.hushed(), |marks| {
+            self.warmth.count(marks, times, &mut warm);
+            self.carriers.count(collector, marks, self.now);
+        });
         warm.drain(..).for_each(|warm| self.watch_warm(plan, warm));
         self.warm = warm;
     }

@@ -20,6 +20,7 @@ mod hearing;
 mod holes;
 mod judge;
 mod log;
+mod marks;
 mod matches;
 mod merge;
 mod meter;
@@ -232,6 +233,7 @@ impl Detector {
         self.set_read(old.read);
         self.tree.rules_version = old.tree.rules_version;
         for (target, (ruling, _)) in old.tree.fine {
+            self.tree.note_ruled(target);
             self.tree.fine.insert(target, (ruling, now));
             self.follow_rule(target);
         }
@@ -251,6 +253,7 @@ impl Detector {
     pub fn change_rules(&mut self, changed: &[(IpNet, Option<ClassSet>)]) {
         let plan = self.plan.clone();
         for (target, classes) in changed.iter().copied() {
+            self.tree.note_ruled(target);
             let before = match classes {
                 Some(classes) => self.tree.rules.insert(target, classes),
                 None => self.tree.rules.remove(&target),

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use floodwall_model::{
-    ByClass, Class, ClassLimit, ClassSet, Crossing, Epoch, Level, Portion, Row, Time, Volume, subnet_of,
+    ByClass, Class, ClassLimit, ClassSet, Crossing, Epoch, Level, Portion, Row, Time, Volume,
 };
 use floodwall_wire::alarm::{SLICE_MS, TOTAL_SLICES};
 use floodwall_wire::dual::Source;
@@ -15,9 +15,9 @@ use itertools::Itertools;
 
 use super::aside::{Aside, inside};
 use super::sampled::{Sampled, is_steady};
-use super::series::{Age, Amount, Piece, Series, Share, Slice, units};
+use super::series::{Age, Amount, Condensed, Piece, Series, Share, Slice, units};
 use super::track::Test;
-use super::tree::Node;
+use super::tree::Visited;
 use super::{CollectorId, Detector};
 use crate::{HORIZON, SECOND};
 
@@ -54,10 +54,10 @@ impl Detector {
             return Seen { is_steady: true, ..Seen::default() };
         };
         let second = self.slices_of(epoch);
-        let (mut shares, mut past) = (Vec::new(), Vec::new());
-        let recent = |piece: &Piece| shares.push(piece.share);
-        self.tree.own((target, row, Test::Chosen), reach(&second), recent, |_, share| past.push(*share));
-        shares.append(&mut past);
+        let (mut shares, aside) = (Condensed::default(), self.tree.aside(target, Test::Chosen));
+        self.tree
+            .visit(&aside, (target, row, Test::Chosen), reach(&second), |_, it| shares.add((), it.share()));
+        let shares = shares.into_vec();
         if shares.is_empty() && !self.has_unruled(target) {
             return Seen { is_steady: true, ..Seen::default() };
         }
@@ -83,8 +83,9 @@ impl Detector {
             return Vec::new();
         };
         let second = self.slices_of(epoch);
-        let shares =
-            self.with_inner_floods((target, row), reach(&second).start).map(|(_, it)| *it).collect_vec();
+        let mut shares = Condensed::default();
+        self.with_inner_floods((target, row), reach(&second), |_, it| shares.add((), it.share()));
+        let shares = shares.into_vec();
         by_class(shares.iter(), &busiest_span(&shares, target, row, &second).1)
     }
 
@@ -92,28 +93,29 @@ impl Detector {
         self.tree.tracks_inside(target).any(|(_, it)| it.proved[Test::Chosen as usize].is_some())
     }
 
-    /// That traffic from a slice on, each share with what it went to.
-    fn with_inner_floods(
-        &self,
+    /// Visits that traffic in some slices.
+    fn with_inner_floods<'a>(
+        &'a self,
         (target, row): (IpNet, &Row),
-        from: Slice,
-    ) -> std::vec::IntoIter<(IpNet, &Share)> {
-        let matched = self.tree.rules.get(&target).copied().filter(|_| self.has_unruled(target));
-        let is_matched =
-            |share: &Share| matched.is_some_and(|it| share.tag.needs().without(it.as_matched()).is_empty());
-        let part = |aside: Aside, of_matched: bool| {
-            let (mut recent, mut past) = (Vec::new(), Vec::new());
-            self.tree.all_but(
-                &aside,
-                (target, row, Test::Chosen),
-                from..Slice::MAX,
-                |it| recent.push((self.destination(it), &it.share)),
-                |to, it| past.push((to, it)),
-            );
-            recent.into_iter().chain(past).filter(move |(_, it)| is_matched(it) == of_matched)
+        slices: Range<Slice>,
+        mut each: impl FnMut(IpNet, Visited<'a>),
+    ) {
+        let (case, own) = ((target, row, Test::Chosen), self.tree.aside(target, Test::Chosen));
+        let Some(matched) = self.tree.rules.get(&target).filter(|_| self.has_unruled(target)) else {
+            return self.tree.visit(&own, case, slices, each);
         };
-        let inner = matched.into_iter().flat_map(|_| part(self.tree.ruled_or_spared(target), true));
-        inner.chain(part(self.tree.aside(target, Test::Chosen), false)).collect_vec().into_iter()
+        let (matched, unruled) = (matched.as_matched(), self.tree.ruled_or_spared(target));
+        // Whatever is set aside from that is set aside from its own traffic too.
+        let mut is_aside = None;
+        self.tree.visit(&unruled, case, slices, |log, it| {
+            let tag = it.share().tag;
+            is_aside.take_if(|(last, _)| *last != log);
+            if tag.needs().without(matched).is_empty()
+                || !is_aside.get_or_insert_with(|| (log, own.within(log))).1(it.to(log), tag)
+            {
+                each(log, it);
+            }
+        });
     }
 
     /// How many logs a reading of a target goes through, up to `most`.
@@ -132,33 +134,30 @@ impl Detector {
     }
 
     /// A second's traffic to a target's own row, in the classes that are given for each part of it. Never-block ranges
-    /// count only while the flood is on them.
+    /// count only while the flood is on them. `is_cut` says whether a prefix has narrower parts.
     pub fn traffic(
         &self,
         target: IpNet,
         epoch: Epoch,
         classes_at: impl Fn(IpNet) -> ClassSet,
+        is_cut: impl Fn(IpNet) -> bool,
     ) -> (ByClass, Sampled) {
         let Some(row) = self.plan.customers.row_around(target) else { return Default::default() };
         let track = self.tree.nodes.get(&target).and_then(|node| node.track.as_ref());
         let is_on_spared = track.is_some_and(|it| it.proved[Test::Spared as usize].is_some())
             && !self.tree.rules.contains_key(&target);
         let aside: Aside = inside(&self.tree.spared, target).filter(|_| !is_on_spared).collect();
-        let (second, mut recent, mut past) = (self.slices_of(epoch), Vec::new(), Vec::new());
-        self.tree.all_but(
-            &aside,
-            (target, row, Test::Chosen),
-            second.clone(),
-            |it| recent.push((self.destination(it), &it.share)),
-            |to, share| past.push((to, share)),
-        );
-        let counted =
-            recent.into_iter().chain(past).filter(|(to, share)| classes_at(*to).contains(share.tag.class()));
-        let shares = counted.map(|(_, share)| share).collect_vec();
-        (
-            by_class(shares.iter().copied(), &second).into_iter().collect(),
-            Sampled::of(shares.into_iter(), &second),
-        )
+        let (second, mut shares, mut throughout) = (self.slices_of(epoch), Condensed::default(), None);
+        self.tree.visit(&aside, (target, row, Test::Chosen), second.clone(), |log, it| {
+            throughout.take_if(|(last, _)| *last != log);
+            let (_, classes) =
+                throughout.get_or_insert_with(|| (log, (!is_cut(log)).then(|| classes_at(log))));
+            if classes.unwrap_or_else(|| classes_at(it.to(log))).contains(it.share().tag.class()) {
+                shares.add((), it.share());
+            }
+        });
+        let shares = shares.into_vec();
+        (by_class(shares.iter(), &second).into_iter().collect(), Sampled::of(shares.iter(), &second))
     }
 
     /// What the latest specimens of a target show of its packets in some classes.
@@ -179,16 +178,6 @@ impl Detector {
         });
         let segment_bytes = median.map(|(length, _)| length);
         (all > 0.0).then(|| Framing { link_bytes: (link_bytes / all).round() as u8, segment_bytes })
-    }
-
-    /// A total names only the first address of its host or subnet.
-    fn destination(&self, piece: &Piece) -> IpNet {
-        let (host, subnet) = (IpNet::from(piece.host), subnet_of(piece.host));
-        let is_in = |node: &Node| node.log.recent().iter().any(|other| std::ptr::eq(other, piece));
-        let is_subnets = piece.source == Piece::TOTAL
-            && subnet.addr() == piece.host
-            && !self.tree.nodes.get(&host).is_some_and(is_in);
-        if is_subnets { subnet } else { host }
     }
 
     /// A second's traffic to some of the rows inside a target, less what narrower rules match and these ranges, as far as
@@ -319,14 +308,14 @@ impl Detector {
                 continue;
             }
             let (mut members, mut totals) = (BTreeMap::<IpNet, Vec<&Share>>::new(), Vec::new());
-            let shares = self.with_inner_floods((target, row), second.start);
-            for (to, share) in shares.filter(|(_, it)| it.first() < second.end) {
-                if to.prefix_len() >= like.prefix_len() {
+            self.with_inner_floods((target, row), second.clone(), |log, it| {
+                let (to, share) = (it.to(log), it.share());
+                if share.first() < second.end && to.prefix_len() >= like.prefix_len() {
                     members.entry(row.target(level, to.addr())).or_default().push(share);
                 } else if share.age == Age::Recent {
                     totals.push(share);
                 }
-            }
+            });
             let mut chosen = BTreeSet::new();
             for (limit, unit) in Test::BuiltIn.limits(row, like).into_iter().cartesian_product(0..2) {
                 let sums = members.iter().map(|(member, shares)| {

@@ -1,6 +1,6 @@
 //! Traffic over time, and its sums over spans.
 
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash};
 use std::net::IpAddr;
 use std::ops::{Add, AddAssign, Mul, Range, Sub};
 
@@ -9,7 +9,6 @@ use floodwall_model::{Limit, Volume};
 use floodwall_wire::alarm::Tag;
 use floodwall_wire::dual::Source;
 use foldhash::fast::FixedState;
-use indexmap::IndexMap;
 use ipnet::IpNet;
 
 use super::thin::Thin;
@@ -242,7 +241,9 @@ impl Share {
 /// Adds up the shares that differ only in their amounts and have the same key. A carpet's million become a few thousand.
 #[derive(Default)]
 pub(super) struct Condensed<K> {
-    sums: IndexMap<(u64, u64, K), (Share, Amount), FixedState>,
+    sums: Vec<((u64, u64, K), Share, Amount)>,
+    /// Places in `sums`, or past its end. Their number is a power of two.
+    slots: Vec<u32>,
     /// How many shares have been added.
     pub(super) count: usize,
 }
@@ -254,12 +255,49 @@ impl<K: Hash + Eq> Condensed<K> {
         let kind = u64::from(share.last.cast_unsigned()) << 32 | u64::from(kind);
         let rest = u64::from(share.slack) << 32 | u64::from(share.margin) << 16 | u64::from(share.grade.0);
         let rest = u64::from(u16::from_le_bytes(share.caution)) << 48 | u64::from(share.thin.0) << 8 | rest;
-        self.sums.entry((kind, rest, key)).or_insert((*share, Amount::default())).1 += share.amount();
+        if 4 * self.sums.len() >= self.slots.len() {
+            self.grow();
+        }
+        let key = (kind, rest, key);
+        let slot = self.slot(&key);
+        match self.sums.get_mut(self.slots[slot] as usize) {
+            Some((.., sum)) => *sum += share.amount(),
+            None => {
+                self.slots[slot] = self.sums.len() as u32;
+                self.sums.push((key, *share, share.amount()));
+            }
+        }
         self.count += 1;
     }
 
+    /// A key's slot, or the free one that it would get.
+    #[inline]
+    fn slot(&self, key: &(u64, u64, K)) -> usize {
+        let (mut slot, mask) = (FixedState::default().hash_one(key) as usize, self.slots.len() - 1);
+        while self.sums.get(self.slots[slot & mask] as usize).is_some_and(|(there, ..)| there != key) {
+            slot = slot.wrapping_add(1);
+        }
+        slot & mask
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        self.slots = vec![u32::MAX; (4 * self.slots.len()).max(256)];
+        self.sums.reserve_exact(self.slots.len() / 4 - self.sums.len());
+        for place in 0..self.sums.len() {
+            let slot = self.slot(&self.sums[place].0);
+            self.slots[slot] = place as u32;
+        }
+    }
+
     pub(super) fn into_shares(self) -> impl Iterator<Item = (K, Share)> {
-        self.sums.into_iter().map(move |((_, _, key), (like, amount))| (key, like.with(amount)))
+        self.sums.into_iter().map(move |((_, _, key), like, amount)| (key, like.with(amount)))
+    }
+}
+
+impl Condensed<()> {
+    pub(super) fn into_vec(self) -> Vec<Share> {
+        self.into_shares().map(|((), share)| share).collect()
     }
 }
 

@@ -50,6 +50,33 @@ pub(super) struct Node {
     pub(super) is_carpet: bool,
 }
 
+/// Some traffic in a log.
+#[derive(Clone, Copy)]
+pub(super) enum Visited<'a> {
+    Recent(&'a Piece),
+    /// With what it went to.
+    Past(IpNet, &'a Share),
+}
+
+impl<'a> Visited<'a> {
+    #[inline]
+    pub(super) fn share(self) -> &'a Share {
+        match self {
+            Self::Recent(piece) => &piece.share,
+            Self::Past(_, share) => share,
+        }
+    }
+
+    /// What it went to, given the prefix of its log.
+    #[inline]
+    pub(super) fn to(self, log: IpNet) -> IpNet {
+        match self {
+            Self::Recent(piece) => piece.to(log),
+            Self::Past(to, _) => to,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Tree {
     pub(super) nodes: IndexMap<IpNet, Node, RandomState>,
@@ -65,6 +92,8 @@ pub(super) struct Tree {
     /// Those that match only a part of some class, with when they last changed.
     pub(super) fine: BTreeMap<IpNet, (Ruling, Time)>,
     pub(super) rules_version: u64,
+    /// The lengths that any of their targets has had, with a bit for each. Hosts are left out.
+    ruled_lengths: u128,
     /// The never-block ranges, each with all classes.
     pub(super) spared: BTreeMap<IpNet, ClassSet>,
     /// The rows that recent plans have dissolved, and when. Their past is no part of a wider target's.
@@ -133,11 +162,21 @@ impl Tree {
         self.spared = plan.policy.never_block.iter().map(|range| (range.trunc(), ClassSet::ALL)).collect();
     }
 
+    /// Call it for each target that gets a rule or a filter.
+    pub(super) fn note_ruled(&mut self, target: IpNet) {
+        self.ruled_lengths |= u128::from(!is_host(target)).unbounded_shl(target.prefix_len().into());
+    }
+
+    /// The wider prefixes around a target that may have a rule, the narrowest first.
+    pub(super) fn maybe_ruled_around(&self, target: IpNet) -> impl Iterator<Item = IpNet> + use<> {
+        let lengths = self.ruled_lengths;
+        let lengths = (0..target.prefix_len()).rev().filter(move |length| lengths >> length & 1 == 1);
+        lengths.map(move |length| IpNet::new_assert(target.addr(), length).trunc())
+    }
+
     /// Whether a target is a host, and a wider rule is around it.
     pub(super) fn is_inside_rule(&self, target: IpNet) -> bool {
-        is_host(target)
-            && std::iter::successors(target.supernet(), IpNet::supernet)
-                .any(|it| self.rules.contains_key(&it))
+        is_host(target) && self.maybe_ruled_around(target).any(|it| self.rules.contains_key(&it))
     }
 
     pub(super) fn track(&mut self, target: IpNet) -> Option<&mut Track> {
@@ -340,6 +379,21 @@ impl Tree {
         mut recent: impl FnMut(&'a Piece),
         mut past: impl FnMut(IpNet, &'a Share),
     ) {
+        self.visit(aside, (target, row, test), slices, |_, visited| match visited {
+            Visited::Recent(piece) => recent(piece),
+            Visited::Past(to, share) => past(to, share),
+        });
+    }
+
+    /// The same, with the prefix of the log that each lies in.
+    #[inline]
+    pub(super) fn visit<'a>(
+        &'a self,
+        aside: &Aside,
+        (target, row, test): (IpNet, &Row, Test),
+        slices: Range<Slice>,
+        mut each: impl FnMut(IpNet, Visited<'a>),
+    ) {
         let only = (test == Test::Spared).then(|| inside(&self.spared, target).collect::<Aside>());
         let dissolved: Vec<(Aside, _)> =
             self.dissolved.iter().map(|(rows, until)| (inside(rows, target).collect(), *until)).collect();
@@ -354,13 +408,19 @@ impl Tree {
                         .all(|(rows, until)| share.first() >= *until || rows.around(to).next().is_none())
                     && only.as_ref().is_none_or(|only| only.around(to).next().is_some())
             };
+            // Most logs have nothing set aside, and need no look at their hosts.
+            let is_plain = is_inside && only.is_none() && dissolved.is_empty() && !aside.touches(prefix);
             // A new node has taken its recent pieces from the logs around it.
             if is_inside || !has_node {
-                let pieces = self.copies.once(&node.log, slices.clone());
-                pieces.filter(|piece| is_own(piece.to(prefix), &piece.share)).for_each(&mut recent);
+                for piece in self.copies.once(&node.log, slices.clone()) {
+                    if is_plain || is_own(piece.to(prefix), &piece.share) {
+                        each(prefix, Visited::Recent(piece));
+                    }
+                }
             }
-            let shares = node.log.past_from(slices.start).filter(|(to, share)| is_own(*to, share));
-            shares.for_each(|(to, share)| past(to, share));
+            let shares =
+                node.log.past_from(slices.start).filter(|(to, share)| is_plain || is_own(*to, share));
+            shares.for_each(|(to, share)| each(prefix, Visited::Past(to, share)));
         }
     }
 
@@ -392,36 +452,21 @@ impl Tree {
         let ranges: Aside = ranges.flat_map(|ranges| inside(ranges, prefix)).collect();
         let ranges = ranges.and(self.fine_inside(prefix).map(|(ruled, ruling)| (ruled, ruling.touched)));
         let targets = row.into_iter().flat_map(|row| [Level::Host, Level::Subnet].map(|level| (row, level)));
-        let mut loads = Vec::new();
+        let mut heavy = Vec::new();
         for (row, level) in targets {
             let like = row.target(level, prefix.addr());
             if like.prefix_len() > prefix.prefix_len() {
-                let limits = Test::BuiltIn.limits(row, like);
-                let sums_by = |scale: Scale| {
-                    let mut sums = HashMap::<_, f32>::default();
-                    for Piece { share, host, .. } in log.recent() {
-                        *sums.entry(row.target(level, *host)).or_default() +=
-                            scale.load(share.tag.class(), share.sums);
-                    }
-                    sums
-                };
-                loads.push((row, level, sums_by(Scale::new(limits[0].limit, &limits[1..])), HEAVY));
-                if let Some(sums) = row.limits.total().map(|total| sums_by(Scale::new(total, &[]))) {
-                    let least = PICKABLE.0.max(PICKABLE.1 * sums.values().sum::<f32>());
-                    loads.push((row, level, sums, least));
+                let (limits, length) = (Test::BuiltIn.limits(row, like), like.prefix_len());
+                heavy.extend(log.heavy(length, &Scale::new(limits[0].limit, &limits[1..]), |_| HEAVY));
+                if let Some(total) = row.limits.total() {
+                    heavy.extend(
+                        log.heavy(length, &Scale::new(total, &[]), |all| PICKABLE.0.max(PICKABLE.1 * all)),
+                    );
                 }
             }
         }
-        let part_of = |piece: &Piece| {
-            let heavy =
-                loads.iter().map(|(row, level, sums, least)| (row.target(*level, piece.host), sums, least));
-            let heavy = heavy.filter(|(target, sums, least)| sums[target] >= **least).map(|it| it.0);
-            let to = piece.to(prefix);
-            let parts =
-                heavy.chain(ranges.around(to).map(|(range, _)| range)).filter(|part| part.contains(&to));
-            parts.max_by_key(IpNet::prefix_len).unwrap_or(prefix)
-        };
-        log.fold(&self.copies, now, part_of);
+        let parts = ranges.and(heavy.into_iter().map(|part| (part, ClassSet::ALL)));
+        log.fold(&self.copies, now, (prefix, |to| parts.around(to).next().map(|(part, _)| part)));
     }
 
     /// Forgets the past of a flood that no longer explains itself, so that it supports no other crossing.

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use floodwall_wire::alarm::{Description, Looks};
+use floodwall_wire::alarm::{Description, Looks, Packed};
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use ipnet::IpNet;
@@ -13,18 +13,16 @@ use ipnet::IpNet;
 use super::CollectorId;
 use super::series::Slice;
 use super::shapes::Described;
-use crate::crew::{parts, spread};
+use crate::crew::{each_of, spread};
 
-/// So many are worth waking a helper for.
-const DESCRIPTIONS: usize = 256;
+/// So many are worth waking a helper for, and take about so many bytes.
+const DESCRIPTIONS: (usize, usize) = (128, 64 << 10);
 
-pub(super) struct Arrived<'a> {
-    pub(super) description: &'a Description,
+pub(super) struct Arrived {
+    pub(super) description: Description,
     pub(super) collector: CollectorId,
     /// The slice in which that made it.
     pub(super) read: Slice,
-    /// That of its target, among all that are described.
-    place: usize,
 }
 
 #[derive(Default)]
@@ -32,36 +30,52 @@ pub(super) struct Unfiled(Vec<(CollectorId, Slice, Arc<Looks>)>);
 
 impl Unfiled {
     pub(super) fn add(&mut self, collector: CollectorId, read: Slice, looks: &Arc<Looks>) {
-        self.0.push((collector, read, looks.clone()));
+        self.0.extend((looks.descriptions.bytes() > 0).then(|| (collector, read, looks.clone())));
     }
 
-    /// Shows each to `look`, and then adds it to its target's summary.
-    pub(super) fn file(
+    /// Gives each target's to `add`, in the order of their coming. Returns what that does, with the targets' places.
+    pub(super) fn file<T: Send>(
         &mut self,
         all: &mut IndexMap<IpNet, Described, RandomState>,
-        present: Slice,
-        mut look: impl FnMut(&mut Described, &Description),
-    ) {
-        let mut arrivals = Vec::new();
-        for &(collector, read, ref looks) in &self.0 {
-            for description in &looks.descriptions {
+        add: impl Fn(&mut Described, Vec<Arrived>) -> Option<T> + Sync,
+    ) -> Vec<(usize, T)> {
+        let alarms = std::mem::take(&mut self.0);
+        let mut found = Vec::from_iter(alarms.iter().map(|(.., looks)| (&looks.descriptions, Vec::new())));
+        let bytes = found.iter().map(|(descriptions, _)| descriptions.bytes()).sum();
+        let each = each_of(found.len(), bytes, DESCRIPTIONS.1);
+        spread(&mut found, each, |(descriptions, found): &mut (_, Vec<(Packed<'_>, _)>)| {
+            found.extend(descriptions.iter().map(|it| (it, all.get_index_of(&it.target))));
+        });
+        // Each is the place of its target, that of its alarm, and its own in that.
+        let mut order = Vec::<[u32; 3]>::new();
+        for (alarm, (_, found)) in (0..).zip(&found) {
+            for (nth, (packed, place)) in (0..).zip(found) {
                 // A sibling may have asked for the past of a target that is about to be warm here too.
-                let entry = all.entry(description.target);
-                let place = entry.index();
-                if description.reach.is_some() || matches!(entry, indexmap::map::Entry::Occupied(_)) {
-                    look(entry.or_default(), description);
-                    arrivals.push(Arrived { description, collector, read, place });
-                }
+                let place = place
+                    .or_else(|| all.get_index_of(&packed.target))
+                    .or_else(|| packed.reach.map(|_| all.insert_full(packed.target, Described::default()).0));
+                order.extend(place.map(|place| [place as u32, alarm, nth]));
             }
         }
-        arrivals.sort_by_key(|it| it.place);
+        order.sort_by_key(|[place, ..]| *place);
         let (mut lent, mut rest, mut passed) = (Vec::new(), all.values_mut(), 0);
-        for own in arrivals.chunk_by(|one, other| one.place == other.place) {
-            lent.extend(rest.nth(own[0].place - passed).map(|it| (&mut it.summary, own)));
-            passed = own[0].place + 1;
+        for own in order.chunk_by(|one, other| one[0] == other[0]) {
+            let place = own[0][0] as usize;
+            lent.extend(rest.nth(place - passed).map(|described| (described, own, None)));
+            passed = place + 1;
         }
-        let targets_a_thread = (lent.len() / parts(arrivals.len(), DESCRIPTIONS)).max(1);
-        spread(&mut lent, targets_a_thread, |(summary, own)| summary.add(own, present));
-        self.0.clear();
+        let each = each_of(lent.len(), order.len(), DESCRIPTIONS.0);
+        spread(&mut lent, each, |(described, own, result)| {
+            let unpacked = own.iter().filter_map(|&[_, alarm, nth]| {
+                let (collector, read, _) = alarms[alarm as usize];
+                Some(Arrived {
+                    description: found[alarm as usize].1[nth as usize].0.unpack()?,
+                    collector,
+                    read,
+                })
+            });
+            *result = add(described, unpacked.collect());
+        });
+        lent.into_iter().filter_map(|(_, own, result)| Some((own[0][0] as usize, result?))).collect()
     }
 }

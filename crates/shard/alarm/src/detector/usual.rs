@@ -30,9 +30,9 @@ const FLAT: f32 = 0.5;
 /// Its load is under this. Chance can make the end of a very slow rise look flat, which would make nearly all of the flood usual.
 const HIGHEST: f32 = 0.85;
 
-/// By collector.
+/// In the order of their collectors.
 #[derive(Clone, Default)]
-pub(super) struct Profiles(BTreeMap<CollectorId, Profile>);
+pub(super) struct Profiles(Vec<(CollectorId, Profile)>);
 
 /// One period's traffic at all collectors.
 #[derive(Default)]
@@ -116,7 +116,7 @@ pub(super) fn load_under<'a>(rates: impl Iterator<Item = &'a Portion>, limit: &C
 }
 
 /// The numbers of some of a profile's periods, the oldest first.
-fn numbers(profile: &Profile, periods: Periods) -> impl Iterator<Item = i64> + use<> {
+fn numbers(profile: &Profile, periods: Periods) -> impl DoubleEndedIterator<Item = i64> + use<> {
     let present = profile.present;
     (0..PERIODS)
         .rev()
@@ -131,7 +131,10 @@ impl Profiles {
             .periods
             .iter_mut()
             .for_each(|it| it.specimens.retain(|it| super::summary::is_sane(&it.portion)));
-        self.0.insert(collector, profile);
+        match self.0.binary_search_by_key(&collector, |(id, _)| *id) {
+            Ok(place) => self.0[place].1 = profile,
+            Err(place) => self.0.insert(place, (collector, profile)),
+        }
     }
 
     /// The usual traffic among the specimens that `counts` picks, in amounts a second. `None` if no calm time is known.
@@ -148,9 +151,17 @@ impl Profiles {
                 |periods| numbers(profile, periods).filter(|it| !wholes.get(*it).is_over()).collect_vec();
             each.map(calm).find(|it| !it.is_empty())
         };
-        let calm = Vec::from_iter(self.0.iter().filter_map(|(id, it)| Some((*id, calm_of(it)?))));
+        // Nearly all collectors have listened through the same periods.
+        let mut calm = BTreeMap::<_, (Option<Vec<i64>>, Vec<CollectorId>)>::new();
+        for (id, it) in &self.0 {
+            calm.entry((it.present, it.known, it.ruled))
+                .or_insert_with(|| (calm_of(it), Vec::new()))
+                .1
+                .push(*id);
+        }
+        let calm = Vec::from_iter(calm.into_values().filter_map(|(periods, ids)| Some((ids, periods?))));
         let all = calm.iter().flat_map(|(_, own)| own).copied().sorted_unstable().dedup().collect_vec();
-        let newest = self.0.values().filter_map(|it| numbers(it, it.known).last()).max()?;
+        let newest = self.0.iter().filter_map(|(_, it)| numbers(it, it.known).next_back()).max()?;
         let is_flooded = is_flooded || wholes.get(newest).is_over();
         let plateau = wholes.unless_busier(wholes.plateau(&all).filter(|_| is_flooded).unwrap_or_default());
         // A collector that has lost its past has an older half of its own.
@@ -159,14 +170,18 @@ impl Profiles {
         let steady = wholes.unless_busier(&halves);
 
         let mut usual = Vec::new();
-        for (collector, own) in &calm {
+        for (collectors, own) in &calm {
             let old = half(own).into_iter().filter(|it| steady.contains(it)).collect_vec();
             let new = own.iter().copied().filter(|it| plateau.contains(it)).collect_vec();
             let periods = if new.is_empty() { old } else { new };
-            let portions =
-                periods.iter().flat_map(|it| &wholes.get(*it).portions).filter(|(id, _)| id == collector);
-            usual.extend(portions.map(|(_, it)| it.times((periods.len() as f32).recip())));
+            let portions = periods
+                .iter()
+                .flat_map(|it| &wholes.get(*it).portions)
+                .filter(|(id, _)| collectors.binary_search(id).is_ok());
+            usual.extend(portions.map(|(id, it)| (*id, it.times((periods.len() as f32).recip()))));
         }
+        usual.sort_by_key(|(id, _)| *id);
+        let usual = Vec::from_iter(usual.into_iter().map(|(_, it)| it));
         Some(usual).filter(|it| !calm.is_empty() && load(it.iter(), limits) < 1.0)
     }
 

@@ -12,12 +12,13 @@ use std::cmp::Reverse;
 use std::hash::BuildHasher;
 use std::net::IpAddr;
 
-use floodwall_model::{Time, subnet_of};
-use floodwall_wire::alarm::{QUARTERS, SLICE_MS, Sign, Signs};
+use floodwall_model::Time;
+use floodwall_wire::alarm::{QUARTERS, SLICE_MS};
 use foldhash::quality::FixedState;
 use itertools::Itertools;
 use prefetch_index::prefetch_index;
 
+use super::marks::{BATCH, Mark};
 use crate::{HORIZON, KEPT_BYTES, LEAST_KEPT, QUARTER, SECOND};
 
 /// The weight in one to four quarters that makes a target warm. A quarter at the limit has 160.
@@ -30,8 +31,10 @@ const SIGNS_PER_CELL: usize = 2;
 const HEAVY: u8 = 8;
 const FEWEST_CELLS: usize = 1 << 12;
 const MOST_CELLS: usize = 1 << 20;
-/// Signs are counted this many at a time, so that their cache misses overlap.
-const BATCH: usize = 32;
+/// A notable target is looked at each time that its weight passes a multiple of this, which is 1.5% of what makes it warm.
+const STEP: u8 = 8;
+/// A table that expects no more signs keeps only the cells over this weight, and takes the others to have it.
+const LIGHT: u8 = 24;
 const REPORTS: usize = 1 << 14;
 /// Signs are expected to come as late as any has in this time.
 pub(super) const LATENESS_MS: i64 = 600_000;
@@ -43,54 +46,48 @@ pub(super) struct Warm {
     pub(super) quarter: i64,
 }
 
-/// A sign's weight on one target.
-#[derive(Clone, Copy)]
-struct Mark<const N: usize> {
-    hash: u64,
-    host: [u8; N],
-    length: u8,
-    quarter: u16,
-    weight: u8,
-}
-
 #[derive(Default)]
 struct Table {
     quarter: i64,
-    /// A power of two of them, or none.
+    /// A power of two of them. There are none while it is packed, or has no quarter.
     cells: Vec<u8>,
+    /// How many cells it had before it was packed, and the heavy ones. Each is its place above a byte for its weight.
+    packed: Option<(usize, Box<[u32]>)>,
     signs: usize,
     counted_at: Time,
 }
 
 impl Table {
-    /// A target's two cells, which share a cache line.
-    #[inline]
-    fn places(&self, hash: u64) -> [usize; 2] {
-        let first = hash as usize & self.cells.len().wrapping_sub(1);
-        [first, first ^ ((hash >> 58) as usize | 1)]
-    }
-
     #[inline]
     fn get(&self, quarter: i64, hash: u64) -> u16 {
-        let ([first, second], cell) =
-            (self.places(hash), |place: usize| self.cells.get(place).copied().unwrap_or(0));
-        if self.quarter == quarter { cell(first).min(cell(second)).into() } else { 0 }
+        let [first, second] = match &self.packed {
+            _ if self.quarter != quarter => [0; 2],
+            None => places(hash, self.cells.len()).map(|place| self.cells.get(place).copied().unwrap_or(0)),
+            Some((cells, heavy)) => places(hash, *cells).map(|place| {
+                heavy.binary_search_by_key(&place, |it| *it as usize >> 8).map_or(LIGHT, |at| heavy[at] as u8)
+            }),
+        };
+        first.min(second).into()
     }
 
-    /// Raises neither cell further than it must, and returns the target's new weight.
+    /// Raises neither cell further than it must. Returns the target's weight before and after.
     #[inline]
-    fn add(&mut self, hash: u64, weight: u8) -> u8 {
-        let [first, second] = self.places(hash);
+    fn add(&mut self, hash: u64, weight: u8) -> [u8; 2] {
+        let [first, second] = places(hash, self.cells.len());
         let (of_first, of_second) = (self.cells[first], self.cells[second]);
-        let sum = of_first.min(of_second).saturating_add(weight);
+        let before = of_first.min(of_second);
+        let sum = before.saturating_add(weight);
         (self.cells[first], self.cells[second]) = (of_first.max(sum), of_second.max(sum));
-        self.signs += 1 + usize::from((sum - of_first.min(of_second)) / HEAVY);
-        sum
+        self.signs += 1 + usize::from((sum - before) / HEAVY);
+        [before, sum]
     }
 
     #[cold]
     fn make_room(&mut self, quarter: i64, cells: usize) {
-        if self.quarter != quarter || self.cells.is_empty() {
+        if let Some((cells, heavy)) = self.packed.take().filter(|_| self.quarter == quarter) {
+            self.cells = vec![LIGHT; cells];
+            heavy.iter().for_each(|it| self.cells[*it as usize >> 8] = *it as u8);
+        } else if self.quarter != quarter || self.cells.is_empty() {
             *self = Self { quarter, cells: vec![0; cells], ..Self::default() };
         } else if self.cells.len() < MOST_CELLS {
             self.cells.extend_from_within(..);
@@ -98,6 +95,26 @@ impl Table {
             self.signs /= 2;
         }
     }
+
+    fn pack(&mut self) {
+        if self.cells.len() > FEWEST_CELLS {
+            let cells = std::mem::take(&mut self.cells);
+            let heavy = (0_u32..).zip(&cells).filter(|(_, weight)| **weight > LIGHT);
+            let heavy = heavy.map(|(place, weight)| place << 8 | u32::from(*weight)).collect();
+            self.packed = Some((cells.len(), heavy));
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        self.cells.len() + self.packed.as_ref().map_or(0, |(_, heavy)| size_of_val(&**heavy))
+    }
+}
+
+/// A target's two cells in a table of so many. They share a cache line.
+#[inline]
+fn places(hash: u64, cells: usize) -> [usize; 2] {
+    let first = hash as usize & cells.wrapping_sub(1);
+    [first, first ^ ((hash >> 58) as usize | 1)]
 }
 
 pub(super) struct Warmth {
@@ -119,54 +136,38 @@ impl Default for Warmth {
 }
 
 impl Warmth {
-    /// Counts some signs, none of which is of a quarter after `newest`, and adds to `warm` the targets that they make so.
+    /// Counts a batch of marks, none of which is of a quarter after `newest`, and adds to `warm` the targets that they make so.
     #[inline]
     pub(super) fn count<const N: usize>(
         &mut self,
-        signs: &Signs<N>,
+        marks: &[Mark<N>],
         (newest, now): (i64, Time),
         warm: &mut Vec<Warm>,
     ) where
         IpAddr: From<[u8; N]>,
     {
-        let mut settle = |this: &mut Self, marks: &[Mark<N>]| {
-            for Mark { hash, host, length, quarter, weight } in marks.iter().copied() {
-                let quarter = newest - (newest - i64::from(quarter)).rem_euclid(QUARTERS.into());
-                let own = this.add(hash, quarter, weight, now);
-                if own >= NOTABLE && this.is_newly_warm(hash, quarter, now) {
-                    warm.push(Warm { host: host.into(), length, quarter });
-                }
+        let quarter_of =
+            |mark: &Mark<N>| newest - (newest - i64::from(mark.quarter)).rem_euclid(QUARTERS.into());
+        for mark in marks {
+            let cells = &self.tables[place(mark.quarter.into())].cells;
+            prefetch_index(cells, places(mark.hash, cells.len())[0]);
+        }
+        let (mut risen, mut count) = ([0_u8; BATCH], 0);
+        for (nth, mark) in (0..).zip(marks) {
+            let [before, own] = self.add(mark.hash, quarter_of(mark), mark.weight, now);
+            risen[count % BATCH] = nth;
+            count += usize::from((own >= NOTABLE) & ((own / STEP != before / STEP) | (own == u8::MAX)));
+        }
+        for mark in risen[..count].iter().map(|nth| &marks[usize::from(*nth)]) {
+            if self.is_newly_warm(mark.hash, quarter_of(mark), now) {
+                warm.push(Warm { host: mark.host.into(), length: mark.length, quarter: quarter_of(mark) });
             }
-        };
-        let (mut marks, mut count) =
-            ([Mark { hash: 0, host: [0; N], length: 0, quarter: 0, weight: 0 }; BATCH + 2], 0);
-        let subnet_length = subnet_of([0; N].into()).prefix_len();
-        signs.for_each(
-            #[inline(always)]
-            |Sign { host, quarter, weights, row_length }| {
-                let table = &self.tables[usize::from(quarter % QUARTERS)];
-                let mut mark = |length: u8, weight: u8| {
-                    if weight > 0 {
-                        let hash = hash_of(host, length);
-                        prefetch_index(&table.cells, table.places(hash)[0]);
-                        marks[count] = Mark { hash, host, length, quarter, weight };
-                        count += 1;
-                    }
-                };
-                mark(8 * N as u8, weights[0]);
-                mark(subnet_length, weights[1]);
-                mark(row_length, weights[2]);
-                if count >= BATCH {
-                    settle(self, &marks[..std::mem::take(&mut count)]);
-                }
-            },
-        );
-        settle(self, &marks[..count]);
+        }
     }
 
-    /// Returns the target's new weight in this quarter.
+    /// Returns the target's weight in this quarter, before and after.
     #[inline(always)]
-    fn add(&mut self, hash: u64, quarter: i64, weight: u8, now: Time) -> u8 {
+    fn add(&mut self, hash: u64, quarter: i64, weight: u8, now: Time) -> [u8; 2] {
         let table = &mut self.tables[place(quarter)];
         if table.quarter != quarter || table.signs >= SIGNS_PER_CELL * table.cells.len() {
             table.make_room(quarter, self.cells);
@@ -201,7 +202,7 @@ impl Warmth {
         is_new
     }
 
-    /// Lets go of the quarters beyond the horizon, and of the oldest that have no room, unless more of them is expected.
+    /// Packs the quarters of which no more is expected. Lets go of the oldest of those that have no room, and of all beyond the horizon.
     pub(super) fn forget_old(&mut self, now: Time) {
         let longest = i64::from(HORIZON / SECOND);
         let age = |table: &Table, at: Time| at.ms_since(Time(table.quarter * QUARTER * SLICE_MS)) / 1000;
@@ -213,8 +214,11 @@ impl Warmth {
         }
         let mut bytes = 0;
         for table in self.tables.iter_mut().sorted_unstable_by_key(|table| Reverse(table.counted_at)) {
-            bytes += table.cells.len();
             let is_expected = now.ms_since(table.counted_at) / 1000 < self.kept.0.into();
+            if !is_expected {
+                table.pack();
+            }
+            bytes += table.bytes();
             if age(table, now) > longest || bytes > KEPT_BYTES && !is_expected {
                 *table = Table::default();
             }
@@ -229,14 +233,22 @@ fn place(quarter: i64) -> usize {
     quarter as usize % usize::from(QUARTERS)
 }
 
-/// A hash of the prefix of some length around a host.
-#[inline(always)]
-fn hash_of<const N: usize>(host: [u8; N], length: u8) -> u64 {
-    let mut bytes = [0; 16];
-    bytes[16 - N..].copy_from_slice(&host);
-    let (address, host_bits) = (u128::from_be_bytes(bytes), (8 * N as u32).saturating_sub(length.into()));
-    match N {
-        4 => FixedState::default().hash_one(address as u64 >> host_bits | u64::from(length) << 32),
-        _ => FixedState::default().hash_one(address.unbounded_shr(host_bits) ^ u128::from(length) << 120),
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_packed_quarter_takes_little_room_and_never_has_less_of_a_target() {
+        let (mut table, mut random) = (Table::default(), fastrand::Rng::with_seed(1));
+        table.make_room(7, 1 << 16);
+        let targets =
+            Vec::from_iter((0..50_000).map(|nth| (random.u64(..), if nth < 500 { 100 } else { 4 })));
+        targets.iter().for_each(|(hash, weight)| _ = table.add(*hash, *weight));
+        let weights = |table: &Table| Vec::from_iter(targets.iter().map(|(hash, _)| table.get(7, *hash)));
+        let owed = Vec::from_iter(weights(&table).into_iter().map(|it| it.max(LIGHT.into())));
+        table.pack();
+        assert!(table.bytes() < 1 << 13 && weights(&table) == owed);
+        table.make_room(7, FEWEST_CELLS);
+        assert!(table.packed.is_none() && weights(&table) == owed);
     }
 }

@@ -410,7 +410,7 @@ impl Shard {
                 }
                 self.bytes += alarm.size();
                 self.sums += alarm.sum_count();
-                let descriptions = alarm.looks.iter().flat_map(|it| &it.descriptions);
+                let descriptions = alarm.looks.iter().flat_map(|it| it.descriptions.iter());
                 self.described_pasts += descriptions.filter(|it| it.reach.is_some()).count();
                 self.too_late += alarm.lacks.too_late;
                 self.detector.handle_alarm(

@@ -93,7 +93,7 @@ impl<'a> Flood<'a> {
     fn prove(&self, traffic: Traffic<'a>) -> Option<Rest<'a>> {
         let mut condensed = Condensed::default();
         traffic.shares().for_each(|share| condensed.add((), share));
-        let shares = condensed.into_shares().map(|((), share)| share).collect_vec();
+        let shares = condensed.into_vec();
         let proof = prove(&shares, self.floor, &self.limits, self.matched).proof?;
         Some(Rest { traffic, shares, proof })
     }

@@ -42,7 +42,7 @@ pub(super) fn shares_of(traffic: &Traffic<'_>) -> Vec<Share> {
     let mut condensed = Condensed::default();
     traffic.past.iter().for_each(|(_, share)| condensed.add((), share));
     traffic.pieces.iter().for_each(|piece| condensed.add((), &piece.share));
-    condensed.into_shares().map(|((), share)| share).collect()
+    condensed.into_vec()
 }
 
 impl Detector {

@@ -38,6 +38,8 @@ const SPECIMENS_MS: i64 = 100;
 
 /// Once a storm has answers to lend, so many proofs are answered side by side, and so many are worth waking a helper for.
 const TOGETHER: [usize; 2] = [384, 16];
+/// The same for a storm's reviews.
+const REVIEWED: [usize; 2] = [96, 12];
 
 /// A proof that has yet to get its fingerprint.
 #[derive(Clone)]
@@ -77,6 +79,7 @@ impl Detector {
         }
         self.tree.rules_version = version;
         for (target, ordered) in changed {
+            self.tree.note_ruled(target);
             self.follow_rule(target);
             self.end_orders(target, ordered);
         }
@@ -210,27 +213,41 @@ impl Detector {
             crossing.stopped_by = self.wider_matches_that_stop(crossing).map(Box::new);
         }
         let mut work = 0;
-        while work < WORK_PER_POLL
+        while work < WORK_PER_POLL && self.reviews.due().is_some_and(|due| due <= self.now) {
+            work += self.review_next(found);
+        }
+    }
+
+    /// Reviews the next target that is due, or in a storm several side by side. Returns what that has cost.
+    fn review_next(&mut self, found: &mut Vec<Crossing>) -> usize {
+        let (most, mut batch) = (if self.watchlist.is_scarce { REVIEWED[0] } else { 1 }, Vec::new());
+        while batch.len() < most
             && let Some(Reverse((due, target))) =
                 self.reviews.coming.peek().copied().filter(|next| next.0.0 <= self.now)
         {
             self.reviews.coming.pop();
             let described = self.described.get_mut(&target);
-            if let Some(mut fitting) = described.and_then(|it| it.fitting.take_if(|it| it.due == Some(due))) {
-                let mut receipt = Receipt::default();
-                found.extend(review(self, target, &mut fitting, &mut receipt));
-                work += REVIEW + receipt.work;
-                if receipt.wants_drops {
-                    self.ask_for_drops(target);
-                }
-                if let Some(due) = receipt.again_by {
-                    self.reviews.plan_by(target, &mut fitting, due);
-                }
-                self.reviews.enter(receipt);
-                self.reviews.plan(target, &mut fitting);
-                self.described.entry(target).or_default().fitting = Some(fitting);
-            }
+            let fitting = described.and_then(|it| it.fitting.take_if(|it| it.due == Some(due)));
+            batch.extend(fitting.map(|fitting| (target, fitting, Receipt::default(), None)));
         }
+        spread(&mut batch, REVIEWED[1], |(target, fitting, receipt, crossing)| {
+            *crossing = review(self, *target, fitting, receipt);
+        });
+        let mut work = 0;
+        for (target, mut fitting, receipt, crossing) in batch {
+            found.extend(crossing);
+            work += REVIEW + receipt.work;
+            if receipt.wants_drops {
+                self.ask_for_drops(target);
+            }
+            if let Some(due) = receipt.again_by {
+                self.reviews.plan_by(target, &mut fitting, due);
+            }
+            self.reviews.enter(receipt);
+            self.reviews.plan(target, &mut fitting);
+            self.described.entry(target).or_default().fitting = Some(fitting);
+        }
+        work
     }
 
     /// A crossing's part of its target's fingerprint. A row that a coming plan makes takes that of the flood around it.
@@ -256,7 +273,7 @@ impl Detector {
     /// stop describing what a rule hits, so only what it leaves is looked at, and only while no specimens are shed.
     fn wider_matches_that_stop(&self, flood: &Crossing) -> Option<(IpNet, Vec<Selector>)> {
         let Crossing { target, limit, classes, .. } = *flood;
-        std::iter::successors(target.supernet(), IpNet::supernet).find_map(|wider| {
+        self.tree.maybe_ruled_around(target).find_map(|wider| {
             let mut selectors = self.tree.fine.get(&wider)?.0.acting_at(target.addr());
             selectors.retain(|it| !(it.classes() & classes.as_matched()).is_empty());
             if selectors.is_empty() || !self.has_whole_present() {
