@@ -35,18 +35,35 @@ impl Offline {
         self.0.set_targets(filters.iter().map(|filter| (filter.target, filter.answered().as_matched())));
     }
 
+    /// Reads some datagrams as under a heavy load, on several threads.
+    pub fn read_beside_lanes<'a>(&mut self, now: Time, datagrams: impl Iterator<Item = Received<'a>>) {
+        self.0.handle_clock(moment(now));
+        self.0.read_beside_lanes(|handle| datagrams.for_each(|datagram| _ = handle(datagram)));
+    }
+
     /// Reads some datagrams and ends a tick. Returns the bytes of its alarms, and of its deltas.
     pub fn tick<'a>(&mut self, now: Time, datagrams: impl Iterator<Item = Received<'a>>) -> [usize; 2] {
+        self.tick_for_frames(now, datagrams).map(|frames| frames.iter().map(|frame| frame.0.len()).sum())
+    }
+
+    /// The same, and returns the alarms and deltas themselves.
+    pub fn tick_for_frames<'a>(
+        &mut self,
+        now: Time,
+        datagrams: impl Iterator<Item = Received<'a>>,
+    ) -> [Vec<Frame>; 2] {
         let (collector, now) = (&mut self.0, moment(now));
         collector.handle_clock(now);
         datagrams.for_each(|datagram| _ = collector.handle_datagram(datagram));
         collector.handle_empty(now.instant..now.instant, 0);
         collector.handle_tick();
         collector.count();
-        let size = |message| Frame::new(&message).0.len();
+        let frame = |message| Frame::new(&message);
         [
-            std::iter::from_fn(|| collector.poll_alarm()).map(|it| size(Message::Alarm(it.1))).sum(),
-            std::iter::from_fn(|| collector.poll_delta()).map(|it| size(Message::Delta(it.1.into()))).sum(),
+            std::iter::from_fn(|| collector.poll_alarm()).map(|it| frame(Message::Alarm(it.1))).collect(),
+            std::iter::from_fn(|| collector.poll_delta())
+                .map(|it| frame(Message::Delta(it.1.into())))
+                .collect(),
         ]
     }
 }

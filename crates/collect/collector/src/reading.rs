@@ -1,16 +1,35 @@
 //! The collector's reading half: datagrams in, batches of records out.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use floodwall_exporters::{Exporters, Refusal};
-use floodwall_model::{Instant, Plans, Time};
+use floodwall_exporters::{Batch, Exporters, Refusal};
+use floodwall_model::{Instant, Plan, Plans, Time};
 
 use crate::Received;
 use crate::intake::{Moment, Sink};
 
+/// Where the batches go: to the sink, or to the thread that has it.
+pub(crate) trait TakesBatches {
+    fn add(&mut self, batch: &Batch, arrived: Instant);
+
+    /// Sets the plan for the batches that follow.
+    fn set_plan(&mut self, plan: &Arc<Plan>);
+}
+
+impl TakesBatches for Sink {
+    fn add(&mut self, batch: &Batch, arrived: Instant) {
+        Sink::add(self, batch, arrived);
+    }
+
+    fn set_plan(&mut self, plan: &Arc<Plan>) {
+        Sink::set_plan(self, plan);
+    }
+}
+
 pub(crate) struct Intake {
     pub(crate) exporters: Exporters,
-    pub(crate) sink: Sink,
+    pub(crate) now: Moment,
     /// Every datagram that arrived before this has been handled, or counted in `drops`.
     pub(crate) read_through: Instant,
     /// The socket's drop count, as far as it has been accounted for.
@@ -30,7 +49,7 @@ impl Intake {
     pub(crate) fn new(exporters: Exporters, plans: Plans, since: Moment) -> Self {
         Self {
             exporters,
-            sink: Sink::new(&plans, since),
+            now: since,
             read_through: since.instant,
             drops: 0,
             overflowed_at: None,
@@ -47,24 +66,28 @@ impl Intake {
 
     /// A plan's settings apply to what arrives from its first second on, which is when its limits do.
     #[inline]
-    fn follow_plan(&mut self) {
-        let time = self.sink.now.time_at(self.read_through);
+    fn follow_plan(&mut self, sink: &mut dyn TakesBatches) {
+        let time = self.now.time_at(self.read_through);
         if !self.settled.contains(&time) {
-            self.settle(time);
+            self.settle(time, sink);
         }
     }
 
     #[cold]
-    fn settle(&mut self, time: Time) {
+    fn settle(&mut self, time: Time, sink: &mut dyn TakesBatches) {
         let starts = || self.plans.iter().map(|plan| Time::start_of(plan.from));
         self.settled = starts().filter(|start| *start <= time).max().unwrap_or(Time(i64::MIN))
             ..starts().filter(|start| *start > time).min().unwrap_or(Time(i64::MAX));
         let plan = self.plans.at(time.epoch());
         self.exporters.set_settings(plan.policy.exporters.clone());
-        self.sink.set_plan(plan);
+        sink.set_plan(plan);
     }
 
-    pub(crate) fn handle_datagram(&mut self, datagram: Received) -> Result<(), Refusal> {
+    pub(crate) fn handle_datagram(
+        &mut self,
+        datagram: Received,
+        sink: &mut dyn TakesBatches,
+    ) -> Result<(), Refusal> {
         let Received { source, payload, arrived, drops } = datagram;
         if arrived < self.skips_until {
             self.skipped += 1;
@@ -72,8 +95,8 @@ impl Intake {
         }
         self.handle_drops(drops, arrived);
         self.read_through = self.read_through.max(arrived);
-        self.follow_plan();
-        self.exporters.handle_datagram(source, payload, arrived, &mut |batch| self.sink.add(batch, arrived))
+        self.follow_plan(sink);
+        self.exporters.handle_datagram(source, payload, arrived, &mut |batch| sink.add(batch, arrived))
     }
 
     /// Gives up all that has yet to be read of a hole.
@@ -100,16 +123,16 @@ impl Intake {
         }
     }
 
-    pub(crate) fn release_all(&mut self) {
+    pub(crate) fn release_all(&mut self, sink: &mut Sink) {
         let through = self.read_through;
-        self.exporters.release_all(&mut |batch| self.sink.add(batch, through));
+        self.exporters.release_all(&mut |batch| sink.add(batch, through));
     }
 
     /// Lets the exporters pass on what they have held back. Returns `read_through` in true time.
-    pub(crate) fn handle_tick(&mut self) -> Time {
-        self.follow_plan();
-        let (through, read_at) = (self.read_through, self.sink.now.time_at(self.read_through));
-        self.exporters.handle_tick(through, read_at, &mut |batch| self.sink.add(batch, through));
+    pub(crate) fn handle_tick(&mut self, sink: &mut Sink) -> Time {
+        self.follow_plan(sink);
+        let (through, read_at) = (self.read_through, self.now.time_at(self.read_through));
+        self.exporters.handle_tick(through, read_at, &mut |batch| sink.add(batch, through));
         read_at
     }
 }
