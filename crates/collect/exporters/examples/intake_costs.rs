@@ -14,6 +14,7 @@ use floodwall_exporters::{Batch, Exporters, Place, Settings};
 use floodwall_flow::Decoder;
 use floodwall_model::{Instant, Time};
 use floodwall_traffic::{Format, Generator, Scenario, World};
+use rustix::time::{ClockId, clock_gettime};
 
 const START: Time = Time(1_800_000_000_000);
 const TICK_MS: i64 = 50;
@@ -64,7 +65,7 @@ fn play(
     }
 }
 
-/// Returns the time that it took, less that of copying the datagrams to a warm buffer as the kernel does.
+/// Returns the processor time that it took, less that of copying the datagrams to a warm buffer as the kernel does.
 fn handle(
     exporters: &mut Exporters,
     now: i64,
@@ -72,16 +73,20 @@ fn handle(
     count: &mut dyn FnMut(&Batch<'_>),
 ) -> Duration {
     let mut took = Duration::ZERO;
-    for read in arrivals.chunks(32) {
-        let (read, began) = (read.to_vec(), std::time::Instant::now());
+    for read in arrivals.chunks(64) {
+        let (read, began) = (read.to_vec(), worked());
         for (micros, source, payload) in &read {
             exporters.handle_datagram(*source, payload, Instant(*micros), count).unwrap();
         }
-        took += began.elapsed();
+        took += worked() - began;
     }
-    let began = std::time::Instant::now();
+    let began = worked();
     exporters.handle_tick(Instant(now * 1000), START.plus_ms(now), count);
-    took + began.elapsed()
+    took + worked() - began
+}
+
+fn worked() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
 }
 
 fn exporters() -> Exporters {

@@ -4,11 +4,11 @@
 //! the address that it gives for itself where the source cannot serve: it has settings under that address, or shares
 //! its source with another agent, as behind a replicator.
 
-use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::IpAddr;
 
 use floodwall_model::routers::Settings;
 
+use crate::Map;
 use crate::span::Ms;
 
 const MAX_AGENTS: usize = 8_192;
@@ -22,7 +22,7 @@ struct Agent {
 
 /// By source and agent address.
 #[derive(Default)]
-pub(crate) struct Agents(BTreeMap<(IpAddr, IpAddr), Agent>);
+pub(crate) struct Agents(Map<(IpAddr, IpAddr), Agent>);
 
 impl Agents {
     /// The name for a datagram's exporter, or `None` if its source is not allowed.
@@ -58,19 +58,19 @@ impl Agents {
             has_own_name |= other.has_own_name;
         }
         if self.0.len() < MAX_AGENTS {
-            self.0.insert((source, address), Agent { has_own_name, has_company: false, heard: now });
+            self.0.insert_sorted((source, address), Agent { has_own_name, has_company: false, heard: now });
         }
         Some(if has_own_name { address } else { source })
     }
 
     /// Notes that an agent had its own name before the collector restarted.
     pub(crate) fn restore(&mut self, source: IpAddr, address: IpAddr, now: Ms) {
-        self.0.insert((source, address), Agent { has_own_name: true, has_company: false, heard: now });
+        self.0.insert_sorted((source, address), Agent { has_own_name: true, has_company: false, heard: now });
     }
 
     fn at(&mut self, source: IpAddr) -> impl Iterator<Item = &mut Agent> {
-        let all = (source, Ipv4Addr::UNSPECIFIED.into())..=(source, Ipv6Addr::from_bits(u128::MAX).into());
-        self.0.range_mut(all).map(|(_, agent)| agent)
+        let first = self.0.partition_point(|(other, _), _| *other < source);
+        self.0[first..].iter_mut().take_while(move |((other, _), _)| *other == source).map(|(_, agent)| agent)
     }
 
     pub(crate) fn set_settings(&mut self, settings: &Settings) {

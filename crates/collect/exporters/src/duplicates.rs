@@ -10,8 +10,8 @@
 //! A router that sends two exports from one socket may number each by itself. If the numbers are near, they pass for one
 //! stream's, so a datagram that is out of turn is also compared with the last few in all but its number.
 
-use std::collections::{HashMap, VecDeque};
-use std::hash::BuildHasher;
+use std::collections::HashMap;
+use std::hash::{BuildHasher, Hasher};
 use std::net::IpAddr;
 
 use floodwall_flow::{Format, Header};
@@ -90,14 +90,20 @@ fn hash_less_number(format: Format, payload: &[u8]) -> u64 {
         Format::Sflow if payload.get(7) == Some(&2) => 28,
         Format::NetflowV5 | Format::Sflow => 16,
     };
-    FixedState::default().hash_one((payload.get(..at), payload.get(at + 4..)))
+    let mut hasher = FixedState::default().build_hasher();
+    hasher.write(payload.get(..at).unwrap_or_default());
+    hasher.write(payload.get(at + 4..).unwrap_or_default());
+    hasher.finish()
 }
 
 /// The last datagrams from one socket.
 #[derive(Default)]
 struct Recent {
-    /// Each one's hash less its number, that number, and whether the hash has come again.
-    hashes: VecDeque<(u64, u32, bool)>,
+    /// Each one's hash less its number, that number, and whether the hash has come again. The oldest makes room.
+    hashes: [(u64, u32, bool); RECENT],
+    /// A part of each hash. They are all compared at once, and hardly ever match.
+    tags: [u16; RECENT],
+    added: usize,
     last_number: u32,
     /// The most by which the last datagram can have moved the number on.
     last_turn: u32,
@@ -119,7 +125,7 @@ struct Generation {
     /// The port of each other datagram, by hash.
     others: HashMap<u64, u16, FixedState>,
     /// By stream and port.
-    recent: HashMap<(u64, u16), Recent, FixedState>,
+    recent: HashMap<(u64, u16), Box<Recent>, FixedState>,
     len: usize,
 }
 
@@ -132,7 +138,10 @@ impl Generation {
             return false;
         }
         let recent = self.recent.entry(socket).or_default();
-        if let Some((_, own, has_repeated)) = recent.hashes.iter_mut().find(|(hash, ..)| *hash == rest) {
+        if recent.tags.iter().fold(false, |any, tag| any | (*tag == rest as u16))
+            && let Some((_, own, has_repeated)) =
+                recent.hashes.iter_mut().take(recent.added).find(|(hash, ..)| *hash == rest)
+        {
             let is_far = |other: u32| number.wrapping_sub(other).cast_signed().unsigned_abs() > turn;
             let is_next = number.wrapping_sub(recent.last_number) <= recent.last_turn;
             let is_out_of_turn = is_far(recent.last_number) && !is_next;
@@ -140,8 +149,9 @@ impl Generation {
                 return true;
             }
         } else {
-            recent.hashes.truncate(RECENT - 1);
-            recent.hashes.push_front((rest, number, false));
+            let place = recent.added % RECENT;
+            (recent.hashes[place], recent.tags[place]) = ((rest, number, false), rest as u16);
+            recent.added += 1;
         }
         (recent.last_number, recent.last_turn) = (number, turn);
         false

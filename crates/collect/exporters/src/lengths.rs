@@ -9,8 +9,9 @@
 //! [`Record::lacks`] if nothing bounds it, or if it is to count at its end and have its length as slack.
 
 use std::hash::BuildHasher;
+use std::hint::select_unpredictable;
 
-use floodwall_flow::{Datagram, FlowEnd, FlowTimes, Given, Record, StreamId};
+use floodwall_flow::{Datagram, FlowEnd, FlowTimes, Format, Given, Record, StreamId};
 use foldhash::quality::FixedState;
 
 use crate::latest::Latest;
@@ -70,7 +71,31 @@ impl FlowEnds {
         sent_unix_ms: impl Fn() -> Option<i64>,
         now: Ms,
     ) -> usize {
-        for place in 0..datagram.records.len() {
+        if datagram.header.stream.format == Format::Sflow {
+            return 0;
+        }
+        for place in (0..datagram.records.len()).step_by(u64::BITS as usize) {
+            self.look_closer(datagram, place, timeout, &sent_unix_ms, now);
+        }
+        if self.long.is_empty() { 0 } else { self.shorten(&mut datagram.records, timeout, now) }
+    }
+
+    /// Completes those of 64 records, from `first` on, that lack a time, and lists those that are long.
+    #[inline(always)]
+    fn look_closer(
+        &mut self,
+        datagram: &mut Datagram,
+        first: usize,
+        timeout: Option<Ms>,
+        sent_unix_ms: impl Fn() -> Option<i64>,
+        now: Ms,
+    ) {
+        // Long flows come in no order, so they are first picked out with no branch.
+        let records = datagram.records[first..].iter().take(u64::BITS as usize);
+        let mut odd = records.rev().fold(0, |odd: u64, record| odd << 1 | u64::from(!is_brief(record)));
+        while odd != 0 {
+            let place = first + odd.trailing_zeros() as usize;
+            odd &= odd - 1;
             if lacks_a_time(&datagram.records[place]) {
                 self.complete(datagram, place, timeout, sent_unix_ms(), now);
             }
@@ -89,7 +114,6 @@ impl FlowEnds {
             }
             self.long.push((place, length, start.map(|start| flow(&datagram.header.stream, record, start))));
         }
-        if self.long.is_empty() { 0 } else { self.shorten(&mut datagram.records, timeout, now) }
     }
 
     /// Gives a record the time that it lacks.
@@ -180,6 +204,18 @@ impl FlowEnds {
         }
         reversed
     }
+}
+
+/// Whether a record plainly has both its times, and is too short to be remembered.
+#[inline(always)]
+fn is_brief(record: &Record) -> bool {
+    let (start, length) = match record.times {
+        FlowTimes::Uptime { start_ms, end_ms } => (start_ms.into(), end_ms.wrapping_sub(start_ms).into()),
+        FlowTimes::Unix { start_ms, end_ms } => (start_ms, end_ms.wrapping_sub(start_ms)),
+        _ => return false,
+    };
+    let remembered = select_unpredictable(record.packets > FEW_PACKETS, REMEMBERED.0, REMEMBERED.1);
+    start > 0 && record.lacks.is_none() && (0..remembered).contains(&length)
 }
 
 /// Zero is no time, unless it is an uptime and the router may have just booted.

@@ -24,6 +24,7 @@ mod placer;
 mod ports;
 mod queue;
 mod rate_changes;
+mod reading;
 mod repeats;
 mod rounding;
 mod runs;
@@ -42,6 +43,9 @@ mod timeline;
 mod twins;
 mod usual;
 mod windows;
+
+/// A map that is looked into for each datagram. Where it is also walked, `insert_sorted` keeps it in the order of its keys.
+type Map<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
 
 pub use exporters::{Exporters, Refusal, Roster};
 pub use floodwall_model::routers::{Router, Settings};

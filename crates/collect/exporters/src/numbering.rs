@@ -101,7 +101,7 @@ const WAYS: [Way; 7] = [
 
 impl Way {
     /// The first number that a datagram takes up, and how many.
-    #[inline]
+    #[inline(always)]
     fn range(self, numbers: &Numbers) -> (u32, Option<u32>) {
         let kinds = |kinds: usize| numbers.records.map(|records| records[..kinds].iter().sum::<u32>());
         let own = |len: Option<u32>| (numbers.sequence.wrapping_sub(len.unwrap_or(0)), len);
@@ -117,7 +117,7 @@ impl Way {
     }
 
     /// Whether one datagram directly follows another. `None` if their records could not be counted.
-    #[inline]
+    #[inline(always)]
     fn fits(self, last: &Numbers, numbers: &Numbers) -> Option<bool> {
         let ((before, len), (first, own)) = (self.range(last), self.range(numbers));
         let is_known = own.is_some() || !matches!(self, Self::OwnFlows | Self::OwnRecords);
@@ -161,8 +161,17 @@ impl Numbering {
             .any(|(way, case)| case.losses < REFUTED && way.fits(last, numbers) == Some(true))
     }
 
-    /// Weighs the step from one datagram to the next. If that proves another way, returns since when it has held.
+    /// Whether some way that is in question does not fit a step. If all do, there is nothing to [`Self::observe`].
     #[inline]
+    pub(crate) fn is_news(&self, last: &Numbers, numbers: &Numbers) -> bool {
+        let mut is_news = false;
+        for (way, case) in WAYS.iter().zip(&self.cases) {
+            is_news |= case.losses < REFUTED && way.fits(last, numbers) == Some(false);
+        }
+        is_news
+    }
+
+    /// Weighs the step from one datagram to the next. If that proves another way, returns since when it has held.
     pub(crate) fn observe(&mut self, last: &Numbers, numbers: &Numbers, sent: Ms) -> Option<Ms> {
         let holds = self.way.fits(last, numbers)?;
         let step = numbers.sequence.wrapping_sub(last.sequence);

@@ -3,10 +3,9 @@
 //! Each data source gives three signs: its count of drops, a jump in its samples' numbers, and a pool of packets that
 //! grows faster than its samples and their rate explain. Sampling is random, so the last needs a test of chance.
 
-use std::collections::BTreeMap;
-
 use floodwall_flow::{Datagram, SampleSource};
 
+use crate::Map;
 use crate::gaps::{Marks, Reason};
 use crate::sequence::Order;
 use crate::span::{Ms, Span};
@@ -38,7 +37,7 @@ struct DataSource {
 
 #[derive(Default)]
 pub(crate) struct SampleLoss {
-    sources: BTreeMap<u64, DataSource>,
+    sources: Map<u64, DataSource>,
     /// Counts the runs of consecutive datagrams. Across a break, the datagrams' own numbers account for any jump.
     run: u32,
     next_datagram: u32,
@@ -70,13 +69,16 @@ impl SampleLoss {
             let (first, newest) = (samples[0], samples[samples.len() - 1]);
             let is_shared =
                 first.sequence == std::mem::replace(&mut self.last_sample, newest.sequence).wrapping_add(1);
-            if self.sources.len() >= MAX_SOURCES && !self.sources.contains_key(&first.id) {
-                continue;
-            }
-            let source = self
-                .sources
-                .entry(first.id)
-                .or_insert_with(|| DataSource::new(newest, sent.from, self.run.wrapping_sub(1)));
+            let is_full = self.sources.len() >= MAX_SOURCES;
+            let source = match self.sources.get_mut(&first.id) {
+                Some(source) => source,
+                None if is_full => continue,
+                None => self.sources.entry(first.id).or_insert(DataSource::new(
+                    newest,
+                    sent.from,
+                    self.run.wrapping_sub(1),
+                )),
+            };
             let follows = first.sequence.wrapping_sub(source.last.sequence) <= 1;
             let is_unbroken = source.run == self.run && (follows || !is_shared);
             let skipped =

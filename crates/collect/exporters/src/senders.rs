@@ -4,11 +4,13 @@
 //! one socket. What a router keeps is its sequence and its boot time, so each stream has a *track* of those, and a
 //! datagram goes to the track that it fits. One that fits none begins a stream, with no templates and no rates.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 
 use floodwall_flow::{Format, Header, StreamId};
 
+use crate::Map;
+use crate::reading::{Reading, ahead, later};
 use crate::span::{LONG_AGO, Ms, SECOND};
 use crate::twins::Twins;
 
@@ -48,7 +50,7 @@ struct Track {
     /// Where it came from before, and when it moved.
     former: Option<(SocketAddr, Ms)>,
     /// The header with the highest number so far, and when that arrived.
-    newest: Header,
+    newest: Reading,
     heard: Ms,
     /// The number that should follow, if the records of the newest datagram could be counted.
     next: Option<u32>,
@@ -61,34 +63,14 @@ struct Track {
     /// Datagrams in a row that had the number that was due.
     in_turn: u8,
     /// Two headers that came in their turn, the older first, and when the newer arrived.
-    landmarks: ([Header; 2], Ms),
+    landmarks: ([Reading; 2], Ms),
     /// Recent headers, each in the place of its number.
-    recent: [Mark; RECENT],
+    recent: [Reading; RECENT],
     twins: Twins,
-}
-
-/// A header's number and times.
-type Mark = (u32, Option<i64>, Option<u32>);
-
-#[inline]
-fn mark(header: &Header) -> Mark {
-    (header.sequence, header.unix_ms, header.uptime_ms)
-}
-
-pub(crate) fn ahead(one: u32, other: u32) -> i64 {
-    one.wrapping_sub(other).cast_signed().into()
 }
 
 fn is_same_boot(one: Option<u32>, other: Option<u32>) -> bool {
     one.zip(other).is_none_or(|(one, other)| ahead(one, other).abs() <= SAME_CLOCK)
-}
-
-/// How far one header's clock is ahead of another's.
-pub(crate) fn later(one: &Header, other: &Header) -> Ms {
-    match (one.uptime_ms, other.uptime_ms) {
-        (Some(one), Some(other)) => ahead(one, other),
-        _ => one.unix_ms.unwrap_or(0) - other.unix_ms.unwrap_or(0),
-    }
 }
 
 impl Track {
@@ -105,16 +87,24 @@ impl Track {
     /// Whether a datagram has the very header of a recent one, as when a replicator has cut that up. Where numbers count
     /// datagrams, such pieces would pass for counters that take turns. Whole seconds recur too often to show a late piece.
     #[inline]
-    fn is_piece(&self, header: &Header) -> bool {
+    fn is_piece(&self, header: &Reading) -> bool {
         let is_fine = || header.uptime_ms.is_some_and(|uptime| uptime % 1_000 != 0);
         let gap = ahead(header.sequence, self.newest.sequence);
         (gap == 0 || (gap < 0 && is_fine()))
             && !self.counts_records()
-            && self.recent[header.sequence as usize % RECENT] == mark(header)
+            && self.recent[header.sequence as usize % RECENT] == *header
+    }
+
+    /// Whether a datagram is just what this track was waiting for.
+    #[inline]
+    fn expects(&self, from: SocketAddr, header: &Reading) -> bool {
+        (self.source, self.next) == (from, Some(header.sequence))
+            && is_same_boot(header.boot, self.newest.boot)
+            && !self.twins.take_turns()
     }
 
     /// Whether a datagram's number comes soon after the newest.
-    fn is_followed_by(&self, header: &Header, arrived: Ms) -> bool {
+    fn is_followed_by(&self, header: &Reading, arrived: Ms) -> bool {
         let gap = ahead(header.sequence, self.newest.sequence);
         Some(header.sequence) == self.next
             || (i64::from(!self.is_stuck)..=self.numbers(16, SECOND + 2 * (arrived - self.heard)))
@@ -123,15 +113,15 @@ impl Track {
 
     /// Whether loss, reordering or a step of the clock would explain a datagram from this track's source.
     #[inline]
-    fn fits(&self, header: &Header, arrived: Ms) -> bool {
-        if is_same_boot(header.boot(), self.newest.boot()) {
+    fn fits(&self, header: &Reading, arrived: Ms) -> bool {
+        if is_same_boot(header.boot, self.newest.boot) {
             let gap = ahead(header.sequence, self.newest.sequence);
             let time = if gap >= 0 { arrived - self.heard } else { later(&self.newest, header) };
             return Some(header.sequence) == self.next
                 || (gap.abs() <= self.numbers(4_096, 16 * time) && !self.is_out_of_turn(header));
         }
         let is_from_before = |step: &Step| {
-            is_same_boot(header.boot(), Some(step.boot))
+            is_same_boot(header.boot, Some(step.boot))
                 && ahead(header.sequence, step.sequence) <= 0
                 && header.uptime_ms.is_some_and(|uptime| ahead(uptime, step.uptime_limit) <= 0)
         };
@@ -139,7 +129,7 @@ impl Track {
     }
 
     /// Whether it was sent seconds after a datagram with a higher number, which no reordering explains.
-    fn is_out_of_turn(&self, header: &Header) -> bool {
+    fn is_out_of_turn(&self, header: &Reading) -> bool {
         let ([older, _], since) = &self.landmarks;
         ahead(header.sequence, older.sequence) < 0
             && self.heard - since < 2 * LANDMARKS
@@ -147,41 +137,39 @@ impl Track {
             && later(header, &self.newest).abs() <= SECOND
     }
 
-    fn comes_from(&self, header: &Header, arrived: Ms) -> bool {
+    fn comes_from(&self, from: SocketAddr, header: &Reading, arrived: Ms) -> bool {
         let is_straggler = |(source, moved): (SocketAddr, Ms)| {
-            source == header.stream.source
-                && arrived - moved < STRAGGLING
-                && ahead(header.sequence, self.newest.sequence) < 0
+            source == from && arrived - moved < STRAGGLING && ahead(header.sequence, self.newest.sequence) < 0
         };
-        self.source == header.stream.source || self.former.is_some_and(is_straggler)
+        self.source == from || self.former.is_some_and(is_straggler)
     }
 
     /// Whether a datagram from another source is the very next.
-    fn is_just_before(&self, header: &Header) -> bool {
+    fn is_just_before(&self, header: &Reading) -> bool {
         let gap = ahead(header.sequence, self.newest.sequence);
         // Records cannot be counted without their template, which a router that keeps changing ports never has.
         let is_restless = self.used == 0 || self.former.is_some();
         let is_next = self
             .next
             .map_or(is_restless && (1..=LONGEST_MESSAGE).contains(&gap), |next| header.sequence == next);
-        is_next && (self.used > 0 || gap > 0) && is_same_boot(header.boot(), self.newest.boot())
+        is_next && (self.used > 0 || gap > 0) && is_same_boot(header.boot, self.newest.boot)
     }
 
     /// Orders the tracks that a datagram could belong to.
-    fn distance(&self, header: &Header) -> (bool, i64) {
+    fn distance(&self, header: &Reading) -> (bool, i64) {
         let gap = ahead(header.sequence, self.next.unwrap_or(self.newest.sequence));
-        (!is_same_boot(header.boot(), self.newest.boot()), gap.abs())
+        (!is_same_boot(header.boot, self.newest.boot), gap.abs())
     }
 
     #[inline]
-    fn advance(&mut self, header: &Header, step: Option<u32>, arrived: Ms) {
-        self.recent[header.sequence as usize % RECENT] = mark(header);
+    fn advance(&mut self, header: &Reading, step: Option<u32>, arrived: Ms) {
+        self.recent[header.sequence as usize % RECENT] = *header;
         let gap = ahead(header.sequence, self.newest.sequence);
         // A counter that has restarted near its old value would otherwise never catch up.
         if gap < 0 && arrived - self.heard < STRAGGLING {
             return;
         }
-        if let Some(((old, new), uptime)) = self.newest.boot().zip(header.boot()).zip(self.newest.uptime_ms)
+        if let Some(((old, new), uptime)) = self.newest.boot.zip(header.boot).zip(self.newest.uptime_ms)
             && ahead(new, old).abs() > SECOND
         {
             self.steps.truncate(REMEMBERED_STEPS - 1);
@@ -207,15 +195,21 @@ pub(crate) enum Identity {
 }
 
 #[derive(Default)]
-pub(crate) struct Senders(BTreeMap<Kind, Vec<Track>>);
+pub(crate) struct Senders(Map<Kind, Vec<Track>>);
 
 impl Senders {
     /// If `by_source_alone`, the numbers are not believed and only the source counts.
     #[inline]
     pub(crate) fn identify(&mut self, header: &Header, arrived: Ms, by_source_alone: bool) -> Identity {
         let Some(tracks) = self.0.get_mut(&kind(&header.stream)) else { return Identity::New(header.stream) };
+        let (stream, source, header) = (&header.stream, header.stream.source, &Reading::of(header));
+        if let [track] = &tracks[..]
+            && track.expects(source, header)
+        {
+            return Identity::Known(track.id);
+        }
         let fitting = tracks.iter_mut().filter(|track| {
-            track.comes_from(header, arrived) && (by_source_alone || track.fits(header, arrived))
+            track.comes_from(source, header, arrived) && (by_source_alone || track.fits(header, arrived))
         });
         if let Some(track) = fitting
             .min_by_key(|track| if by_source_alone { (false, -track.began) } else { track.distance(header) })
@@ -223,9 +217,8 @@ impl Senders {
         {
             return Identity::Known(track.id);
         }
-        let source = header.stream.source;
         // Routers that were started together have like numbers, but four in a row are one behind a proxy.
-        let before = |header: &Header| tracks.iter().rfind(|track| track.is_just_before(header));
+        let before = |header: &Reading| tracks.iter().rfind(|track| track.is_just_before(header));
         let is_run = before(header)
             .and_then(|second| before(&second.newest))
             .and_then(|first| before(&first.newest))
@@ -239,7 +232,7 @@ impl Senders {
         let free = (0..MAX_SENDERS as u8).find(|sender| neighbours().all(|track| track.id.sender != *sender));
         match (free, neighbours().min_by_key(|track| track.distance(header))) {
             (None, Some(nearest)) => Identity::Known(nearest.id),
-            _ => Identity::New(StreamId { sender: free.unwrap_or(0), ..header.stream }),
+            _ => Identity::New(StreamId { sender: free.unwrap_or(0), ..*stream }),
         }
     }
 
@@ -247,16 +240,20 @@ impl Senders {
     /// a second export that has yet to be told from this one, returns how many numbers lie unused between the two.
     #[inline]
     pub(crate) fn observe(&mut self, header: &Header, step: Option<u32>, arrived: Ms) -> Option<i64> {
-        let tracks = self.0.entry(kind(&header.stream)).or_default();
-        match tracks.iter_mut().find(|track| track.id == header.stream) {
+        let (id, header) = (&header.stream, &Reading::of(header));
+        let tracks = match self.0.get_mut(&kind(id)) {
+            Some(tracks) => tracks,
+            None => self.0.entry(kind(id)).or_default(),
+        };
+        match tracks.iter_mut().find(|track| track.id == *id) {
             Some(track) if track.is_piece(header) => track.heard = arrived,
             Some(track) => {
                 track.advance(header, step, arrived);
                 return track.twins.observe(header, step);
             }
             None => tracks.push(Track {
-                id: header.stream,
-                source: header.stream.source,
+                id: *id,
+                source: id.source,
                 former: None,
                 newest: *header,
                 heard: arrived,
@@ -267,7 +264,7 @@ impl Senders {
                 steps: VecDeque::new(),
                 landmarks: ([*header; 2], LONG_AGO),
                 in_turn: 0,
-                recent: [mark(header); RECENT],
+                recent: [*header; RECENT],
                 twins: Twins::default(),
             }),
         }
@@ -277,13 +274,14 @@ impl Senders {
     /// The streams whose numbers and clock a new stream's first header carries on.
     pub(crate) fn carried_on_by(&self, header: &Header, arrived: Ms) -> impl Iterator<Item = StreamId> {
         let tracks = self.0.get(&kind(&header.stream)).into_iter().flatten();
+        let header = Reading::of(header);
         let carried_on = move |track: &&Track| {
             let pause = arrived - track.heard;
             track.heard - track.began >= FOLLOWED[0]
                 && pause <= FOLLOWED[1]
-                && (later(header, &track.newest) - pause).abs() <= SAME_CLOCK
+                && (later(&header, &track.newest) - pause).abs() <= SAME_CLOCK
                 && track.used > 0
-                && track.is_followed_by(header, arrived)
+                && track.is_followed_by(&header, arrived)
         };
         tracks.filter(carried_on).map(|track| track.id)
     }

@@ -155,7 +155,7 @@ impl Sequence {
     /// See [`Numbers::joined`].
     #[inline]
     fn joined(&self, numbers: &Numbers) -> Option<Numbers> {
-        self.last.filter(|_| !self.is_broken())?.joined(numbers)
+        self.last.as_ref().filter(|_| !self.is_broken())?.joined(numbers)
     }
 
     /// Another stream has shown at its socket, whose numbers may have been taken for its own.
@@ -189,6 +189,7 @@ impl Sequence {
             && !self.holes.iter().any(|hole| hole.holds(self.range(numbers).0))
     }
 
+    #[inline]
     pub(crate) fn order(&self, numbers: &Numbers, arrived: Ms) -> Order {
         if self.is_broken() {
             return Order::Unknown;
@@ -197,7 +198,7 @@ impl Sequence {
             return Order::Next;
         }
         let (number, step) = self.range(numbers);
-        let Some(last) = self.last.filter(|_| number.wrapping_sub(self.next) >= LONGEST_LOSS) else {
+        let Some(last) = self.last.as_ref().filter(|_| number.wrapping_sub(self.next) >= LONGEST_LOSS) else {
             return Order::Next;
         };
         let before_first = (1..=BEFORE_FIRST.0).contains(&self.first.0.wrapping_sub(number))
@@ -210,7 +211,7 @@ impl Sequence {
         let takes_none = step == Some(0) && self.next.wrapping_sub(number) < LONGEST_LOSS;
         if before_first || straggles || takes_none || self.holes.iter().any(|hole| hole.holds(number)) {
             Order::Late
-        } else if self.numbering.may_explain(&last, numbers) {
+        } else if self.numbering.may_explain(last, numbers) {
             Order::Next
         } else {
             Order::Restart
@@ -223,6 +224,7 @@ impl Sequence {
     }
 
     /// Takes in a datagram. `per_second` is how many numbers this stream uses in a second.
+    #[inline]
     pub(crate) fn observe(
         &mut self,
         numbers: &Numbers,
@@ -233,6 +235,10 @@ impl Sequence {
     ) {
         if order == Order::Late {
             self.fill(numbers, sent);
+            return;
+        }
+        if order == Order::Next && self.observe_in_step(numbers, arrived, sent) {
+            self.per_second = per_second;
             return;
         }
         let (between, whole) = (Span::between(self.last_sent, sent.to), self.joined(numbers));
@@ -253,6 +259,25 @@ impl Sequence {
         self.next = number.wrapping_add(step.unwrap_or(0));
         (self.last, self.last_arrived, self.last_sent) = (Some(*numbers), arrived, sent.from);
         self.per_second = per_second;
+    }
+
+    /// A short way to the same, if the datagram has the very number that a proved rule expects, and says nothing of other rules.
+    #[inline]
+    fn observe_in_step(&mut self, numbers: &Numbers, arrived: Ms, sent: Span) -> bool {
+        let Some(last) = self.last.as_ref().filter(|last| last.sequence != numbers.sequence) else {
+            return false;
+        };
+        let (number, Some(step)) = self.range(numbers) else { return false };
+        let is_proved =
+            self.rule == Rule::Kept && self.run >= PROOF && self.steps >= TRIAL && !self.is_ignored;
+        if !is_proved || number != self.next || self.numbering.is_news(last, numbers) {
+            return false;
+        }
+        self.tallies.add(numbers.clock_ms(), (number, step), sent);
+        self.may_lack_template &= !numbers.has_templates;
+        self.next = number.wrapping_add(step);
+        (self.last, self.last_arrived, self.last_sent) = (Some(*numbers), arrived, sent.from);
+        true
     }
 
     fn tally(&mut self, numbers: &Numbers, sent: Span) {

@@ -38,6 +38,8 @@ pub(crate) struct Sides {
     sampled: HashMap<(Agent, u32, bool, Proof), Ms, FixedState>,
     /// The interfaces that all of a source's samples have named, and when it last took one.
     common: HashMap<(Agent, u64), (Interfaces, Ms), FixedState>,
+    /// The agent and the moment of the last datagram, and the side that they named last.
+    noted: ((Agent, Ms), Option<(u32, bool)>),
 }
 
 impl Sides {
@@ -46,18 +48,22 @@ impl Sides {
     pub(crate) fn correct(&mut self, datagram: &mut Datagram, now: Ms) {
         let agent = datagram.header.stream.agent;
         let sources = datagram.sample_sources.iter().filter(|source| source.has_record);
-        let mut last = None;
+        if self.noted.0 != (agent, now) {
+            self.noted = ((agent, now), None);
+        }
+        let mut any_unknown = false;
         for (source, record) in sources.clone().zip(&datagram.records) {
+            any_unknown |= record.direction == Direction::Unknown;
             let is_input = record.direction == Direction::Ingress;
             let named = (if is_input { record.input } else { record.output }, is_input);
             if record.direction != Direction::Unknown
                 && source.id == named.0.into()
-                && last.replace(named) != Some(named)
+                && self.noted.1.replace(named) != Some(named)
             {
                 self.note((agent, named.0, is_input, Proof::Named), now);
             }
         }
-        for (source, record) in sources.zip(&mut datagram.records) {
+        for (source, record) in sources.zip(&mut datagram.records).take_while(|_| any_unknown) {
             if record.direction == Direction::Unknown {
                 record.direction = self.direction((agent, source.id), record, now);
             }

@@ -4,10 +4,9 @@
 //! restarted. The evidence of a restart is a *successor*: a stream that begins about when the old one ends, or later.
 //! Each successor stands in for one stream only, so a router that comes back with a card missing is still awaited.
 
-use std::collections::BTreeMap;
-
 use floodwall_flow::StreamId;
 
+use crate::Map;
 use crate::span::{Ms, SECOND};
 use crate::stream::{Stream, WARM_UP};
 
@@ -17,7 +16,7 @@ const OVERLAP: Ms = 10 * SECOND;
 const TAKEN_OVER: f32 = 0.5;
 
 /// Stops windows from waiting for the silent streams that have a successor. Returns each with its successor.
-pub(crate) fn end_replaced(streams: &mut BTreeMap<StreamId, Stream>, now: Ms) -> Vec<[StreamId; 2]> {
+pub(crate) fn end_replaced(streams: &mut Map<StreamId, Stream>, now: Ms) -> Vec<[StreamId; 2]> {
     let mut replaced = Vec::new();
     if streams.values().all(|stream| stream.is_silent(now)) {
         return replaced;
@@ -56,7 +55,7 @@ fn differ_only_by_port(one: &StreamId, other: &StreamId) -> bool {
 
 /// The earliest new stream with the same domain. Failing that, the earliest that is no other's successor by its
 /// domain, and either has taken over the traffic or follows a restart of the whole router.
-fn successor(streams: &BTreeMap<StreamId, Stream>, id: &StreamId, now: Ms) -> Option<StreamId> {
+fn successor(streams: &Map<StreamId, Stream>, id: &StreamId, now: Ms) -> Option<StreamId> {
     let old = &streams[id];
     let ended = old.pace.last_heard;
     // Streams that began together are siblings, however soon one of them ends.

@@ -54,13 +54,16 @@ impl Tallies {
     /// Takes a datagram that uses up `count` numbers from `first` on.
     pub(crate) fn add(&mut self, clock_ms: u32, (first, count): (u32, u32), sent: Span) {
         let (slice, end) = (clock_ms / SLICE_MS, first.wrapping_add(count));
-        let own = self.0.entry(slice).or_insert(Slice {
-            tally: Tally { slice, first, end, count: 0 },
-            sent,
-            is_reported: false,
-            loss: None,
-            is_counted: false,
-        });
+        let own = match self.0.last_entry().filter(|last| *last.key() == slice) {
+            Some(last) => last.into_mut(),
+            None => self.0.entry(slice).or_insert(Slice {
+                tally: Tally { slice, first, end, count: 0 },
+                sent,
+                is_reported: false,
+                loss: None,
+                is_counted: false,
+            }),
+        };
         own.tally = own.tally.and(Tally { slice, first, end, count });
         (own.sent, own.is_reported, own.loss) = (own.sent.cover(sent), false, None);
         if self.0.len() > MOST {

@@ -4,9 +4,7 @@
 //! reordering. But each counter goes on in its own turn. So do the old and the new datagrams of one stream after its path
 //! has become quicker, but those never use a number twice, and a lower number is never sent later.
 
-use floodwall_flow::Header;
-
-use crate::senders::{ahead, later};
+use crate::reading::{Reading, ahead, later};
 use crate::span::SECOND;
 
 /// How often counters must have taken over from each other. Reordering seldom gives as many.
@@ -19,19 +17,19 @@ const MOST: usize = 16;
 struct Counter {
     first: u32,
     next: u32,
-    last: Header,
+    last: Reading,
     /// The last header before its clock moved on.
-    before: Header,
+    before: Reading,
     /// It has taken over from another, or been taken over from, since the last number that none expected.
     takes_turns: bool,
 }
 
 impl Counter {
     /// Whether no delay can have made a datagram of this counter look like this one.
-    fn excludes(&self, header: &Header) -> bool {
+    fn excludes(&self, header: &Reading) -> bool {
         let is_reused = ahead(header.sequence, self.first) >= 0 && ahead(header.sequence, self.next) < 0;
         let is_out_of_turn =
-            |own: &Header| ahead(header.sequence, own.sequence) < 0 && later(header, own) > 0;
+            |own: &Reading| ahead(header.sequence, own.sequence) < 0 && later(header, own) > 0;
         (is_reused && later(header, &self.last) >= -SECOND)
             || [self.last, self.before].iter().any(is_out_of_turn)
     }
@@ -48,7 +46,7 @@ impl Twins {
     /// Takes a header and how many numbers its datagram uses. If it may be of a lower counter than another, returns how
     /// many numbers it has left before it meets that one's: the most of any, or fewer than one if it has met some.
     #[inline]
-    pub(crate) fn observe(&mut self, header: &Header, step: Option<u32>) -> Option<i64> {
+    pub(crate) fn observe(&mut self, header: &Reading, step: Option<u32>) -> Option<i64> {
         if step == Some(0) {
             return None;
         }
@@ -77,8 +75,8 @@ impl Twins {
             }
         }
         let is_lower = |it: &&Counter| ahead(number, it.next) < 0 && later(header, &it.last) >= 0;
-        let higher = self.in_turns().skip(1).filter(is_lower);
-        let unused = higher.map(|it| ahead(it.first, number)).max_by_key(|unused| (*unused < 1, *unused));
+        let higher = self.in_turns().skip(1).filter(is_lower).map(|it| ahead(it.first, number));
+        let unused = self.take_turns().then(|| higher.max_by_key(|unused| (*unused < 1, *unused))).flatten();
         let own = &mut self.counters[0];
         if later(header, &own.last) > 0 {
             own.before = own.last;
@@ -91,14 +89,19 @@ impl Twins {
         unused
     }
 
+    /// Whether some may have taken turns too often for reordering.
+    pub(crate) fn take_turns(&self) -> bool {
+        self.turns >= TURNS
+    }
+
     /// The counters that have taken turns too often for reordering.
     fn in_turns(&self) -> impl Iterator<Item = &Counter> {
-        self.counters.iter().take_while(|it| self.turns >= TURNS && it.takes_turns)
+        self.counters.iter().take_while(|it| self.take_turns() && it.takes_turns)
     }
 
     /// Whether a datagram has proved to be of a lower counter than another. All are then forgotten.
     #[inline]
-    pub(crate) fn part_with(&mut self, header: &Header) -> bool {
+    pub(crate) fn part_with(&mut self, header: &Reading) -> bool {
         let Some(own) = self.in_turns().position(|it| it.next == header.sequence) else { return false };
         let is_parted = self.in_turns().enumerate().any(|(place, it)| place != own && it.excludes(header));
         if is_parted {

@@ -265,7 +265,13 @@ impl Windows {
     /// Takes note of a record's time. Returns whether it is late for a window that closed as complete.
     #[inline]
     pub(crate) fn count_into(&mut self, start: Time, end: Time) -> bool {
-        start.0 < self.next * SECOND && self.reopen(start, end)
+        !self.is_open_from(start) && self.reopen(start, end)
+    }
+
+    /// Whether no window has closed from this moment on.
+    #[inline]
+    pub(crate) fn is_open_from(&self, start: Time) -> bool {
+        start.0 >= self.next * SECOND
     }
 
     /// Has the closed windows in a stretch of true time announced again. Returns whether any was complete.

@@ -31,6 +31,13 @@ impl<'a> Cursor<'a> {
         self.array().map(u32::from_be_bytes)
     }
 
+    /// Several at once need only one check of bounds.
+    #[inline(always)]
+    pub(crate) fn words<const N: usize>(&mut self) -> Option<[u32; N]> {
+        let (words, _) = self.take(4 * N)?.as_chunks();
+        Some(std::array::from_fn(|nth| u32::from_be_bytes(words[nth])))
+    }
+
     /// Whether what is left is nothing, or only zeros.
     #[inline]
     pub(crate) fn only_padding(&self) -> bool {

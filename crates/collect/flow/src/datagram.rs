@@ -60,6 +60,8 @@ pub struct Datagram {
     pub rate_in_field_34: bool,
     /// Some flows gave their times as distances back from the header (IPFIX fields 158 and 159).
     pub times_count_back: bool,
+    /// If not, no record's times are uptimes.
+    pub may_have_uptimes: bool,
     /// The other way to read its v5 sampling field, where that is as likely. The records have the lower rate.
     pub higher_rate: Option<u16>,
     /// Some records have no rate of their own, and depend on options.
@@ -87,12 +89,14 @@ pub struct Datagram {
 
 impl Datagram {
     /// Empties it for a new datagram, keeping its buffers.
+    #[inline]
     pub(crate) fn begin(&mut self, header: Header) {
         self.header = header;
         self.records.clear();
         self.misfits.clear();
         (self.rate_in_field_34, self.rate_from_options, self.times_count_back) = (false, false, false);
         (self.higher_rate, self.has_rival_rate) = (None, false);
+        self.may_have_uptimes = header.stream.format == Format::NetflowV5;
         self.rates.clear();
         self.rate_changes.clear();
         self.sample_sources.clear();
@@ -104,6 +108,7 @@ impl Datagram {
 
     /// How far the next datagram's sequence number should be past this one's, by the format's rule.
     /// `None` if the rule counts records and some could not be counted.
+    #[inline]
     pub fn sequence_step(&self) -> Option<u32> {
         match self.header.stream.format {
             Format::NetflowV5 => Some(self.flow_records),
@@ -113,6 +118,7 @@ impl Datagram {
     }
 
     /// Whether every record in it could at least be counted.
+    #[inline]
     pub fn is_counted(&self) -> bool {
         self.skips.get(Skip::UnknownTemplate) + self.skips.get(Skip::Malformed) == 0
     }
@@ -128,6 +134,7 @@ impl Default for Datagram {
             misfits: Vec::new(),
             rate_in_field_34: false,
             times_count_back: false,
+            may_have_uptimes: false,
             higher_rate: None,
             rate_from_options: false,
             has_rival_rate: false,
@@ -247,6 +254,11 @@ impl Skips {
 
     pub fn get(&self, reason: Skip) -> u32 {
         self.0[reason as usize]
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().fold(0, |any, count| any | count) == 0
     }
 
     /// The reasons that occurred, with their counts.

@@ -180,7 +180,7 @@ impl Scratch {
 /// The records of a data set, with their fixed fields in rows of one length.
 pub(crate) struct Rows<'a> {
     bytes: &'a [u8],
-    row_len: usize,
+    row_len: u16,
     count: usize,
     /// Each record's sampled packet, if the template has one.
     sections: Vec<&'a [u8]>,
@@ -188,7 +188,8 @@ pub(crate) struct Rows<'a> {
 
 impl<'a> Rows<'a> {
     pub(crate) fn new(scratch: &'a Scratch, row_len: usize, count: usize, sections: Vec<&'a [u8]>) -> Self {
-        Self { bytes: &scratch.bytes, row_len, count, sections }
+        // A longer row fits in no set, so there is none of it.
+        Self { bytes: &scratch.bytes, row_len: row_len as u16, count, sections }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -197,9 +198,13 @@ impl<'a> Rows<'a> {
 
     #[inline(always)]
     pub(crate) fn iter(&self) -> impl Iterator<Item = &'a Row> + use<'a> {
-        let (bytes, row_len) = (self.bytes, self.row_len);
-        (0..self.count)
-            .map(move |row| bytes[row * row_len..].first_chunk().expect("the scratch has room for two rows"))
+        let row_len = self.row_len;
+        let mut rest = self.bytes;
+        (0..self.count).map(move |_| {
+            let row = rest.first_chunk().expect("the scratch has room for two rows");
+            rest = &rest[row_len.into()..];
+            row
+        })
     }
 
     pub(crate) fn sections(&self) -> &[&'a [u8]] {

@@ -1,7 +1,7 @@
 //! A flow template, compiled: where each part of a [`Record`] lies.
 //!
 //! The fields that most templates have are read in one pass over a set, with no branch: one that is absent reads as
-//! zero. Each rarer feature takes a pass of its own, and costs nothing where the template lacks it.
+//! zero. The times and each rarer feature take a pass of their own, and cost nothing where the template lacks them.
 
 use std::net::IpAddr;
 use std::num::NonZeroU32;
@@ -83,6 +83,12 @@ pub(crate) struct FlowLayout {
     pub(crate) uncounted: Option<Skip>,
 }
 
+/// See [`Record::variant`].
+#[inline(always)]
+fn variant(keys: [u64; 3]) -> u8 {
+    keys.iter().fold(0, |all: u8, key| all.wrapping_mul(31) ^ (key ^ key >> 8) as u8)
+}
+
 /// softflowd calls a flow egress whenever its source address is the higher of the two, so its direction says
 /// nothing. Every one of its templates has this run of fields.
 fn is_softflowd(offsets: &Offsets) -> bool {
@@ -112,6 +118,10 @@ fn is_nfprobe(offsets: &Offsets) -> bool {
 impl FlowLayout {
     pub(crate) fn times_count_back(&self) -> bool {
         self.times.as_ref().is_some_and(TimeFields::count_back)
+    }
+
+    pub(crate) fn may_have_uptimes(&self) -> bool {
+        self.times.as_ref().is_some_and(TimeFields::are_uptimes) || self.reverse.is_some()
     }
 
     pub(crate) fn new(format: Format, offsets: &Offsets, section: Option<Link>) -> Self {
@@ -248,44 +258,36 @@ impl FlowLayout {
             true => [Direction::Ingress, Direction::Egress, Direction::Unknown],
             false => [Direction::Unknown; 3],
         };
-        records.extend(rows.iter().map(move |fields| {
-            let [src, dst] = addresses(fields);
-            let (protocol, src_port, dst_port) = (
-                self.protocol.read(fields) as u8,
-                self.src_port.read(fields) as u16,
-                self.dst_port.read(fields) as u16,
-            );
+        let before = records.len();
+        records.resize(
+            before + rows.len(),
+            Record { given: self.given, sampling_rate, times: untimed, ..Record::default() },
+        );
+        let records = &mut records[before..];
+        // Each field is stored as soon as it is read. A record that is made whole and then stored needs more registers than there are.
+        for (record, fields) in records.iter_mut().zip(rows.iter()) {
+            [record.src, record.dst] = addresses(fields);
+            record.protocol = self.protocol.read(fields) as u8;
+            record.protocol_unknown = is_unknown_protocol(record.protocol, record.dst);
+            record.src_port = self.src_port.read(fields) as u16;
+            record.dst_port = self.dst_port.read(fields) as u16;
             // Some exporters leave the header's three flag bits in the offset.
-            let later_fragment = (self.fragment_offset.read(fields) & 0x1fff != 0)
-                | (goes_by_ports & looks_like_fragment(protocol, src_port, dst_port));
-            Record {
-                src,
-                dst,
-                protocol,
-                protocol_unknown: is_unknown_protocol(protocol, dst),
-                src_port,
-                dst_port,
-                tcp_flags: self.tcp_flags.read(fields) as u8,
-                variant: self.variants.iter().fold(0, |all: u8, key| {
-                    let key = key.read(fields);
-                    all.wrapping_mul(31) ^ (key ^ key >> 8) as u8
-                }),
-                later_fragment,
-                packets: self.packets.read(fields) | u64::from(self.single_packet),
-                bytes: self.bytes.read(fields),
-                ip_length: 0,
-                given: self.given,
-                sampling_rate,
-                times: self.times.as_ref().map_or(untimed, |times| times.read_plain(fields)),
-                direction: directions[self.direction.read(fields).min(2) as usize],
-                input: self.input.read(fields) as u32,
-                output: self.output.read(fields) as u32,
-                lacks: None,
-                is_reverse: false,
-                is_sampled_whole: false,
-                is_suspect: false,
+            record.later_fragment = (self.fragment_offset.read(fields) & 0x1fff != 0)
+                | (goes_by_ports & looks_like_fragment(record.protocol, record.src_port, record.dst_port));
+            record.tcp_flags = self.tcp_flags.read(fields) as u8;
+            record.variant = variant([self.variants[0].read(fields), 0, 0]);
+            record.packets = self.packets.read(fields) | u64::from(self.single_packet);
+            record.bytes = self.bytes.read(fields);
+            record.direction = directions[self.direction.read(fields).min(2) as usize];
+            record.input = self.input.read(fields) as u32;
+            record.output = self.output.read(fields) as u32;
+        }
+        if self.variants[1..].iter().any(|key| key.is_present()) {
+            for (record, fields) in records.iter_mut().zip(rows.iter()) {
+                record.variant = variant(self.variants.map(|key| key.read(fields)));
             }
-        }));
+        }
+        self.times.iter().for_each(|times| times.read_plain(rows, records));
     }
 
     fn read_rarer_fields(

@@ -52,17 +52,33 @@ pub struct Fragment {
 
 impl<'a> Packet<'a> {
     /// Fails with [`Skip::NotIp`] or [`Skip::Unreadable`], or with [`Skip::Malformed`] if the frame ends before the addresses.
-    #[inline(always)]
     pub fn parse(link: Link, frame: &'a [u8]) -> Result<Self, Skip> {
-        let mut cursor = Cursor(frame);
-        let is_labelled = skip_to_ip(link, &mut cursor).unwrap_or(Err(Skip::Malformed))?;
+        Self::parse_and(link, frame, Ok)
+    }
+
+    /// The same, and goes on with `then`. That is compiled once for each family, so the packet never needs to be in memory.
+    #[inline(always)]
+    pub(crate) fn parse_and<T>(
+        link: Link,
+        frame: &'a [u8],
+        mut then: impl FnMut(Self) -> Result<T, Skip>,
+    ) -> Result<T, Skip> {
+        let (cursor, is_labelled) = match (link, frame.get(12..)) {
+            (Link::Ethernet, Some([0x08, 0x00, rest @ ..] | [0x86, 0xdd, rest @ ..])) => {
+                (Cursor(rest), false)
+            }
+            _ => {
+                let mut cursor = Cursor(frame);
+                let is_labelled = skip_to_ip(link, &mut cursor).unwrap_or(Err(Skip::Malformed))?;
+                (cursor, is_labelled)
+            }
+        };
         let link_len = frame.len() - cursor.0.len();
         match cursor.0.first().map(|byte| byte >> 4) {
-            Some(4) => ipv4(cursor, link_len, is_labelled),
-            Some(6) => ipv6(cursor, link_len, is_labelled),
-            _ => None,
+            Some(4) => then(ipv4(cursor, link_len, is_labelled).ok_or(Skip::Malformed)?),
+            Some(6) => then(ipv6(cursor, link_len, is_labelled).ok_or(Skip::Malformed)?),
+            _ => Err(Skip::Malformed),
         }
-        .ok_or(Skip::Malformed)
     }
 }
 
@@ -137,17 +153,17 @@ fn skip_to_ip(mut link: Link, cursor: &mut Cursor) -> Option<Result<bool, Skip>>
 #[inline(always)]
 fn ipv4(mut cursor: Cursor<'_>, link_len: usize, is_labelled: bool) -> Option<Packet<'_>> {
     let whole = cursor.0;
-    let header_len = usize::from(cursor.u16()? >> 8 & 0xf) * 4;
-    let (total_len, id, fragmentation) = (usize::from(cursor.u16()?), cursor.u16()?, cursor.u16()?);
-    let [_ttl, protocol, _, _] = cursor.array()?;
+    let [first, second, third, src, dst] = cursor.words()?;
+    let (header_len, total_len) = ((first >> 24 & 0xf) as usize * 4, usize::from(first as u16));
+    let (id, fragmentation, protocol) = (second >> 16, second as u16, (third >> 16) as u8);
     let (offset, more) = (usize::from(fragmentation & 0x1fff) * 8, fragmentation & 0x2000 != 0);
     // Segmentation offload leaves the length zero.
     let end = if total_len == 0 { whole.len() } else { total_len.min(whole.len()) };
     Some(Packet {
-        src: cursor.array::<4>()?.into(),
-        dst: cursor.array::<4>()?.into(),
+        src: src.to_be_bytes().into(),
+        dst: dst.to_be_bytes().into(),
         protocol,
-        fragment: (more || offset > 0).then_some(Fragment { id: id.into(), offset, more }),
+        fragment: (more || offset > 0).then_some(Fragment { id, offset, more }),
         link_len,
         len: total_len,
         is_labelled,
@@ -155,7 +171,7 @@ fn ipv4(mut cursor: Cursor<'_>, link_len: usize, is_labelled: bool) -> Option<Pa
     })
 }
 
-#[inline]
+#[inline(always)]
 fn ipv6(mut cursor: Cursor<'_>, link_len: usize, is_labelled: bool) -> Option<Packet<'_>> {
     const HOP_BY_HOP: u8 = 0;
     const ROUTING: u8 = 43;

@@ -29,8 +29,22 @@ pub(crate) fn describe(
     frame_len: Option<u64>,
     record: &mut Record,
 ) -> Result<Transport, Skip> {
-    let mut packet = Packet::parse(link, frame)?;
-    if packet.is_labelled && is_pseudowire(&packet, &frame[packet.link_len..], frame_len) {
+    Packet::parse_and(
+        link,
+        frame,
+        #[inline(always)]
+        |packet| fill_in(packet, frame, frame_len, record),
+    )
+}
+
+#[inline(always)]
+fn fill_in(
+    mut packet: Packet,
+    frame: &[u8],
+    frame_len: Option<u64>,
+    record: &mut Record,
+) -> Result<Transport, Skip> {
+    if packet.is_labelled && is_pseudowire((packet.link_len, packet.len), frame, frame_len) {
         return Err(Skip::NotIp);
     }
     let by_header = (packet.link_len + packet.len) as u64;
@@ -50,10 +64,16 @@ pub(crate) fn describe(
     // Protocols come in no order, so a branch on them would often be mispredicted.
     let is = |protocol| (packet.protocol == protocol) & !record.later_fragment;
     let (is_tcp, has_ports) = (is(TCP), is(TCP) | is(UDP) | is(SCTP));
-    let mut ports = Cursor(packet.payload);
-    record.src_port = select_unpredictable(has_ports, ports.u16().unwrap_or(0), 0);
-    record.dst_port = select_unpredictable(has_ports, ports.u16().unwrap_or(0), 0);
-    record.tcp_flags = select_unpredictable(is_tcp, packet.payload.get(13).copied().unwrap_or(0), 0);
+    let (src_port, dst_port, tcp_flags) = match packet.payload.first_chunk::<14>() {
+        Some(&[a, b, c, d, .., flags]) => (u16::from_be_bytes([a, b]), u16::from_be_bytes([c, d]), flags),
+        None => {
+            let mut ports = Cursor(packet.payload);
+            (ports.u16().unwrap_or(0), ports.u16().unwrap_or(0), 0)
+        }
+    };
+    record.src_port = select_unpredictable(has_ports, src_port, 0);
+    record.dst_port = select_unpredictable(has_ports, dst_port, 0);
+    record.tcp_flags = select_unpredictable(is_tcp, tcp_flags, 0);
     let needed = usize::from(has_ports) * 4 + usize::from(is_tcp) * 10;
     let is_cut = record.protocol_unknown | (packet.payload.len() < needed);
     record.ip_length = packet.len.try_into().unwrap_or(0);
@@ -81,15 +101,16 @@ pub(crate) fn take_transport(stated: &Record, record: &mut Record) {
 /// An Ethernet pseudowire with no control word starts with a MAC address, whose first byte may be an IP header's.
 /// A true IP header has a length that fills the frame, or in IPv4 a checksum that holds.
 #[inline(never)]
-fn is_pseudowire(packet: &Packet, payload: &[u8], frame_len: Option<u64>) -> bool {
+fn is_pseudowire((link_len, len): (usize, usize), frame: &[u8], frame_len: Option<u64>) -> bool {
+    let payload = &frame[link_len..];
     let words = payload.as_chunks().0.iter().map(|word| u32::from(u16::from_be_bytes(*word)));
     let sum: u32 = words.clone().take(usize::from(payload[0] & 0xf) * 2).sum();
-    let spare = frame_len.map(|len| len.checked_sub(packet.len as u64));
-    let fills = spare.flatten().is_some_and(|spare| spare <= packet.link_len as u64 + LINK_BYTES);
-    if fills || (packet.dst.is_ipv4() && sum.is_multiple_of(0xffff)) {
+    let spare = frame_len.map(|frame_len| frame_len.checked_sub(len as u64));
+    let fills = spare.flatten().is_some_and(|spare| spare <= link_len as u64 + LINK_BYTES);
+    if fills || (payload[0] >> 4 == 4 && sum.is_multiple_of(0xffff)) {
         return false;
     }
     let has_ether_type =
         matches!(words.clone().nth(6), Some(0x0800 | 0x0806 | 0x8100 | 0x86dd | 0x8847 | 0x8864 | 0x88a8));
-    has_ether_type || spare == Some(None) || packet.len < 20
+    has_ether_type || spare == Some(None) || len < 20
 }

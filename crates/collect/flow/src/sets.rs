@@ -255,6 +255,7 @@ fn flows(
         out.misfits.push(before..out.records.len());
     }
     out.rate_in_field_34 |= layout.has_field_34;
+    out.may_have_uptimes |= layout.may_have_uptimes();
     out.times_count_back |= layout.times_count_back();
     result
 }

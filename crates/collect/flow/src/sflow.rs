@@ -16,6 +16,9 @@ const SAMPLED_ETHERNET: u32 = 2;
 const SAMPLED_IPV4: u32 = 3;
 const SAMPLED_IPV6: u32 = 4;
 
+/// A raw header's protocol.
+const ETHERNET: u32 = 1;
+
 /// In place of an interface.
 const DEVICE_ITSELF: u32 = 0x3fff_ffff;
 
@@ -60,59 +63,56 @@ pub(crate) fn decode(payload: &[u8], out: &mut Datagram) {
         if let Err(reason) = read.unwrap_or(Err(Skip::Malformed)) {
             out.records.pop();
             out.skips.add(reason, 1);
-        } else if let Some(source) = out.sample_sources.last_mut() {
-            source.has_record = true;
         }
     }
 }
 
 /// A kind (enterprise and format in one word), then a body with its length.
-#[inline]
+#[inline(always)]
 fn tagged<'a>(cursor: &mut Cursor<'a>) -> Option<(u32, Cursor<'a>)> {
-    Some((cursor.u32()?, Cursor(opaque(cursor)?)))
+    let [kind, len] = cursor.words()?;
+    Some((kind, Cursor(opaque(cursor, len)?)))
 }
 
 /// XDR's bytes of variable length, which are padded to a multiple of four.
-#[inline]
-fn opaque<'a>(cursor: &mut Cursor<'a>) -> Option<&'a [u8]> {
-    let len = cursor.u32()? as usize;
-    let bytes = cursor.take(len)?;
-    cursor.take(len.wrapping_neg() % 4);
+#[inline(always)]
+fn opaque<'a>(cursor: &mut Cursor<'a>, len: u32) -> Option<&'a [u8]> {
+    let bytes = cursor.take(len as usize)?;
+    if !len.is_multiple_of(4) {
+        cursor.take(len.wrapping_neg() as usize % 4);
+    }
     Some(bytes)
 }
 
-/// A type and a value: two words in an expanded sample, else one with the value in its low bits.
-#[inline]
-fn typed(cursor: &mut Cursor, expanded: bool, value_bits: u32) -> Option<(u32, u32)> {
-    let word = cursor.u32()?;
-    Some(if expanded { (word, cursor.u32()?) } else { (word >> value_bits, word & ((1 << value_bits) - 1)) })
-}
-
 /// An interface's index, [`DEVICE_ITSELF`], or zero for a discard or several interfaces.
-#[inline]
-fn interface(cursor: &mut Cursor, expanded: bool) -> Option<u32> {
-    let (format, value) = typed(cursor, expanded, 30)?;
-    Some(match (format, value) {
+#[inline(always)]
+fn interface(format: u32, value: u32) -> u32 {
+    match (format, value) {
         // An expanded sample may set all of its 32 bits, as a compact one sets its 30.
         (0, u32::MAX) => DEVICE_ITSELF,
         (0, index) => index,
         _ => 0,
-    })
+    }
 }
 
-#[inline]
+#[inline(always)]
 fn flow_sample(
     mut cursor: Cursor,
     expanded: bool,
     sources: &mut Vec<SampleSource>,
     record: &mut Record,
 ) -> Option<Result<(), Skip>> {
-    let sequence = cursor.u32()?;
-    let (source_type, source_index) = typed(&mut cursor, expanded, 24)?;
-    let (rate, pool, drops) = (cursor.u32()?, cursor.u32()?, cursor.u32()?);
-    let (input, output) = (interface(&mut cursor, expanded)?, interface(&mut cursor, expanded)?);
+    // A compact sample has a type and its value in one word.
+    let [sequence, source_type, source_index, rate, pool, drops, input, output] = if expanded {
+        let [sequence, kind, index, rate, pool, drops, from, input, to, output] = cursor.words()?;
+        [sequence, kind, index, rate, pool, drops, interface(from, input), interface(to, output)]
+    } else {
+        let [sequence, source, rate, pool, drops, input, output] = cursor.words()?;
+        let [input, output] = [interface(input >> 30, input), interface(output >> 30, output)];
+        [sequence, source >> 24, source & 0xff_ffff, rate, pool, drops, input, output]
+    };
     let id = u64::from(source_type) << 32 | u64::from(source_index);
-    sources.push(SampleSource { id, drops, sequence, pool, rate, has_record: false });
+    let source = sources.push_mut(SampleSource { id, drops, sequence, pool, rate, has_record: true });
 
     let source_is = |interface| source_type == 0 && source_index != 0 && source_index == interface;
     record.direction = match (source_is(input), source_is(output)) {
@@ -129,12 +129,35 @@ fn flow_sample(
     let [input, output] = [input, output].map(|index| if index == DEVICE_ITSELF { 0 } else { index });
     (record.sampling_rate, record.input, record.output) = (NonZeroU32::new(rate), input, output);
     (record.packets, record.times) = (1, FlowTimes::AtExport);
-    sampled_packet(cursor, record)
+    if describe_ethernet_header(cursor, record) == Some(true) {
+        return Some(Ok(()));
+    }
+    let read = sampled_packet(cursor, record);
+    source.has_record = read == Some(Ok(()));
+    read
+}
+
+/// A short way through the records of nearly every sample. Returns whether the first that tells of the packet is the raw header
+/// of an Ethernet frame, and leaves nothing to ask of the others.
+#[inline(always)]
+fn describe_ethernet_header(mut cursor: Cursor, record: &mut Record) -> Option<bool> {
+    for _ in 0..cursor.u32()? {
+        let (kind, mut body) = tagged(&mut cursor)?;
+        if (SAMPLED_HEADER..=SAMPLED_IPV6).contains(&kind) {
+            let [protocol, frame_len, _stripped, len] = body.words()?;
+            let frame = body
+                .take(len as usize)
+                .filter(|_| (kind, protocol) == (SAMPLED_HEADER, ETHERNET) && frame_len > 0)?;
+            let transport = sampled::describe(Link::Ethernet, frame, Some(frame_len.into()), record);
+            return Some(transport == Ok(Transport::Whole) && !record.is_suspect);
+        }
+    }
+    None
 }
 
 /// The one packet that a sample's records describe. A raw header is preferred to the agent's reading of it, which
 /// supplies what the header lacks.
-#[inline]
+#[inline(never)]
 fn sampled_packet(mut cursor: Cursor, record: &mut Record) -> Option<Result<(), Skip>> {
     let (mut header, mut reading, mut frame_len) = (Err(Skip::Unreadable), None, None);
     // Zero stands for unknown.
@@ -143,9 +166,9 @@ fn sampled_packet(mut cursor: Cursor, record: &mut Record) -> Option<Result<(), 
         let (kind, mut body) = tagged(&mut cursor)?;
         match kind {
             SAMPLED_HEADER if header.is_err() => {
-                let (protocol, len, _stripped) = (body.u32()?, body.u32()?, body.u32()?);
+                let [protocol, len, _stripped, sampled_len] = body.words()?;
                 frame_len = known(len).or(frame_len);
-                let bytes = opaque(&mut body)?;
+                let bytes = opaque(&mut body, sampled_len)?;
                 header = link(protocol).and_then(|link| sampled::describe(link, bytes, frame_len, record));
                 if header == Ok(Transport::Whole) && !record.is_suspect {
                     return Some(Ok(()));
@@ -184,7 +207,7 @@ fn sampled_packet(mut cursor: Cursor, record: &mut Record) -> Option<Result<(), 
 
 fn link(header_protocol: u32) -> Result<Link, Skip> {
     match header_protocol {
-        1 => Ok(Link::Ethernet),
+        ETHERNET => Ok(Link::Ethernet),
         7 | 14 => Ok(Link::Ppp),
         10..=12 => Ok(Link::Ip),
         13 => Ok(Link::Mpls),

@@ -1,7 +1,7 @@
 //! The many ways in which a template can give a flow's times.
 
-use crate::field::{Number, Offsets, Row, id};
-use crate::{FlowEnd, FlowTimes, Format};
+use crate::field::{Number, Offsets, Row, Rows, id};
+use crate::{FlowEnd, FlowTimes, Format, Record};
 
 /// Seconds from 1900, where NTP time starts, to 1970.
 const NTP_TO_UNIX_S: u32 = 2_208_988_800;
@@ -98,6 +98,10 @@ impl TimeFields {
         matches!(self.unit, Unit::MicrosecondsBeforeExport)
     }
 
+    pub(crate) fn are_uptimes(&self) -> bool {
+        matches!(self.unit, Unit::Uptime)
+    }
+
     /// Whether it is a plain pair of uptimes or of Unix milliseconds, as nearly all are.
     pub(crate) fn is_plain(&self) -> bool {
         self.duration.is_none()
@@ -105,15 +109,18 @@ impl TimeFields {
             && matches!(self.unit, Unit::Uptime | Unit::Milliseconds)
     }
 
-    /// A shorter way to the same as [`Self::read`], if [`Self::is_plain`].
+    /// A shorter way to [`Self::read`] the times of all records, if [`Self::is_plain`].
     #[inline(always)]
-    pub(crate) fn read_plain(&self, record: &Row) -> FlowTimes {
-        match [self.start.read(record), self.end.read(record)].map(signed) {
-            [0, 0] => FlowTimes::Unknown,
-            [start, end] if matches!(self.unit, Unit::Uptime) => {
-                FlowTimes::Uptime { start_ms: start as u32, end_ms: end as u32 }
+    pub(crate) fn read_plain(&self, rows: &Rows, records: &mut [Record]) {
+        let (start, end, are_uptimes) = (self.start, self.end, self.are_uptimes());
+        for (record, fields) in records.iter_mut().zip(rows.iter()) {
+            match [signed(start.read(fields)), signed(end.read(fields))] {
+                [0, 0] => record.times = FlowTimes::Unknown,
+                [start, end] if are_uptimes => {
+                    record.times = FlowTimes::Uptime { start_ms: start as u32, end_ms: end as u32 }
+                }
+                [start_ms, end_ms] => record.times = FlowTimes::Unix { start_ms, end_ms },
             }
-            [start_ms, end_ms] => FlowTimes::Unix { start_ms, end_ms },
         }
     }
 

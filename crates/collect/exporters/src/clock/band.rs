@@ -33,7 +33,7 @@ enum Move {
 pub(super) struct Band {
     /// For this round and the last, and when this one began.
     proved: [Proved; 2],
-    began: Ms,
+    pub(super) began: Ms,
     /// When the estimate had last not fallen.
     level_at: Ms,
 }

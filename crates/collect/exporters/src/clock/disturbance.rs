@@ -112,6 +112,10 @@ impl Disturbance {
         }
     }
 
+    pub(super) fn round_began(&self) -> Ms {
+        self.allowed.as_ref().map_or(LONG_AGO, |(_, began)| *began)
+    }
+
     /// No steady router sends such datagrams, even by luck.
     pub(super) fn note_unsteady(&mut self, now: Ms) {
         self.unsteady_at = self.unsteady_at.max(now);

@@ -31,7 +31,7 @@ pub(super) struct Estimate {
     /// The tightest bounds of the last rounds, and of the present one.
     ended: [Bounds; 3],
     round: Bounds,
-    round_began: Ms,
+    pub(super) round_began: Ms,
     /// The last round that was on time, or that did not agree with the two before it.
     uneven_at: Ms,
 }

@@ -59,6 +59,33 @@ impl Slacks {
     /// Notes a flow's packets, and returns their slack without caution and with it.
     #[inline(always)]
     pub(crate) fn slack(&mut self, flow: Span, packets: f32, doubt: Doubt) -> [Ms; 2] {
+        let is_noted = self.note(flow, packets);
+        if doubt.most > 0 {
+            self.raise(flow.to, is_noted, doubt);
+        }
+        if self.has_faded(flow.to) { [0; 2] } else { self.slacks.map(|slack| slack.at(flow.to)) }
+    }
+
+    /// Whether flows that end then or later have no slack from earlier doubts.
+    #[inline(always)]
+    pub(crate) fn has_faded(&self, end: Ms) -> bool {
+        end >= self.slacks[1].until
+    }
+
+    /// Notes at once the packets of flows that start no sooner than `from`, if their `ends` allow that.
+    #[inline(always)]
+    pub(crate) fn note_together(&mut self, from: Ms, ends: Span, packets: f32) -> bool {
+        let are_alike =
+            ends.from.div_euclid(BIN) == ends.to.div_euclid(BIN) && ends.to - from <= LONGEST_FLOW;
+        if are_alike {
+            self.note(Span::at(ends.to), packets);
+        }
+        are_alike
+    }
+
+    /// Notes a flow's packets, unless it is too long or too old.
+    #[inline(always)]
+    pub(crate) fn note(&mut self, flow: Span, packets: f32) -> bool {
         let bin = flow.to.div_euclid(BIN);
         if bin > self.latest {
             self.advance(bin);
@@ -67,10 +94,7 @@ impl Slacks {
         if is_noted {
             self.bins[bin.rem_euclid(BINS) as usize] += packets;
         }
-        if doubt.most > 0 {
-            self.raise(flow.to, is_noted, doubt);
-        }
-        if flow.to < self.slacks[1].until { self.slacks.map(|slack| slack.at(flow.to)) } else { [0; 2] }
+        is_noted
     }
 
     #[inline(never)]

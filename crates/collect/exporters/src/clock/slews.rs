@@ -60,11 +60,17 @@ impl Slews {
         Self { gap: self.gap, ..Self::NONE }
     }
 
+    /// Whether there is nothing to undo for flows that start then or later.
+    #[inline(always)]
+    pub(crate) fn leaves_alone(&self, start: Ms) -> bool {
+        start >= self.slight_since.max(self.leap.0).max(self.gap.0.to)
+    }
+
     /// Moves a flow that the present offset has placed.
     #[inline(always)]
     pub(crate) fn undo(&self, span: Span) -> Span {
         let (leapt_at, leap) = self.leap;
-        if span.from >= self.slight_since.max(leapt_at).max(self.gap.0.to) {
+        if self.leaves_alone(span.from) {
             return span;
         }
         // A flow's start is kept off the end of its last record.

@@ -111,7 +111,7 @@ impl Exporters {
         if arrived - self.started_at < WARM_UP {
             exporter.absent_until = arrived;
         }
-        self.exporters.insert(name, exporter);
+        self.exporters.insert_sorted(name, exporter);
         Ok(())
     }
 

@@ -13,8 +13,11 @@ use crate::gaps::{Marks, Reason};
 use crate::header_rate::Change;
 use crate::lags::LONGEST_LAG;
 use crate::lengths::LARGE;
-use crate::placer::{GRAIN, Placed, Placer};
+use crate::placer::{GRAIN, Placed, Placer, ReadsTimes, Way};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
+
+/// An `f32` adds up fewer packets than this to the same sum in any order.
+const EXACTLY_COUNTED: u64 = 1 << f32::MANTISSA_DIGITS;
 
 pub(super) struct Placing<'a> {
     pub(super) datagram: &'a Datagram,
@@ -80,13 +83,22 @@ impl Placing<'_> {
         };
         let may_have_changed =
             datagram.rate_from_options && !cx.rate_changes.is_empty() && cx.router.sampling_rate.is_none();
-        let doubt = placer.doubt();
+        let (doubt, is_usual) = (placer.doubt(), !may_have_changed && self.rate_change.is_none());
+        let is_done =
+            match placer.dating.only_way(placer.kind, datagram).filter(|_| is_usual && doubt.most <= 0) {
+                Some(Way::Uptime(way)) => self.place_steady(way, &mut extent, cx),
+                Some(Way::Unix(way)) => self.place_steady(way, &mut extent, cx),
+                None => false,
+            };
+        if is_done {
+            return extent;
+        }
         let are_alike = |a: &Record, b: &Record| {
             a.times == b.times
                 && a.sampling_rate == b.sampling_rate
                 && (a.is_suspect, a.lacks) == (b.is_suspect, b.lacks)
         };
-        let (is_usual, mut counted) = (!may_have_changed && self.rate_change.is_none(), 0);
+        let mut counted = 0;
         for records in datagram.records.chunk_by(are_alike) {
             let record = &records[0];
             let Some(rate) = record.sampling_rate.map(u32::from) else { continue };
@@ -109,6 +121,65 @@ impl Placing<'_> {
         cx.counters.records += counted;
         cx.counters.late_records += extent.late;
         extent
+    }
+
+    /// Places all the flows just as they are stamped, and then makes one check that none needed more. If one did, it leaves no
+    /// trace and returns `false`.
+    #[inline(never)]
+    fn place_steady(&mut self, way: impl ReadsTimes, extent: &mut Extent, cx: &mut Context<'_, '_>) -> bool {
+        let (records, placer, windows) = (&self.datagram.records, self.placer, &*cx.outlet.windows);
+        let Some(rate) = records[0].sampling_rate.filter(|_| placer.main.unshown.is_none()) else {
+            return false;
+        };
+        let (places, shift) = (&mut cx.outlet.memory.places, windows.shift());
+        let header = Time(placer.main.header + shift);
+        let plain = Place {
+            start: header,
+            end: header,
+            slack: Slack::NONE,
+            rate: rate.get(),
+            is_evidence: true,
+            is_rest: false,
+        };
+        places.resize(records.len(), plain);
+        let (mut from, mut ends, mut packets) = (Ms::MAX, Span { from: Ms::MAX, to: Ms::MIN }, 0u64);
+        for (record, place) in records.iter().zip(&mut *places) {
+            let is_plain = |flow: &Span| {
+                flow.from <= flow.to
+                    && !record.is_suspect
+                    && record.lacks.is_none()
+                    && record.sampling_rate == Some(rate)
+            };
+            let Some(flow) = way.read(record.times).filter(is_plain) else {
+                places.clear();
+                return false;
+            };
+            (place.start, place.end) = (Time(header.0 + flow.from), Time(header.0 + flow.to));
+            (from, ends) = (from.min(flow.from), ends.cover(Span::at(flow.to)));
+            packets += u64::from(record.packets as u32);
+        }
+        let [from, first_end, last_end] = [from, ends.from, ends.to].map(|it| placer.main.header + it);
+        let ends = Span { from: first_end, to: last_end };
+        let is_steady = packets < EXACTLY_COUNTED
+            && placer.are_usual(from, ends)
+            && self.slews.leaves_alone(from)
+            && self.slacks.has_faded(ends.from)
+            && windows.takes_evidence_from(Time(from + shift))
+            && windows.is_open_from(Time(from + shift));
+        if !is_steady {
+            places.clear();
+            return false;
+        }
+        if !self.slacks.note_together(from, ends, packets as f32) {
+            for (record, place) in records.iter().zip(places) {
+                let span = Span { from: place.start.0 - shift, to: place.end.0 - shift };
+                self.slacks.note(span, record.packets as u32 as f32);
+            }
+        }
+        extent.add(Span { from, to: ends.from });
+        extent.latest_end = ends.to;
+        cx.counters.records += records.len() as u64;
+        true
     }
 
     /// Adds the slack that a step back may call for.
