@@ -30,6 +30,7 @@ parser.add_argument("--cores", default="0-2", help="of the cluster")
 parser.add_argument("--collector-cores", help="if it is to have its own")
 parser.add_argument("--first-sender-core", type=int, default=8)
 parser.add_argument("--senders", type=int, default=1)
+parser.add_argument("--routers", type=int, default=7)
 parser.add_argument("--warm", type=int, default=4)
 parser.add_argument("--seconds", type=int, default=8)
 parser.add_argument("--flood", type=int, help="records a second to one host, from the end of the warm-up")
@@ -61,18 +62,28 @@ def cpu_seconds():
     return spent
 
 
+def threads_ms() -> dict[str, float]:
+    """The CPU time of each of the collector's threads, by its name and number."""
+    spent = {}
+    for task in Path(f"/proc/{collector['process'].pid}/task").iterdir():
+        with contextlib.suppress(OSError):
+            name = (task / "comm").read_text().strip()
+            spent[f"{name} {task.name}"] = int((task / "schedstat").read_text().split()[0]) / 1e6
+    return spent
+
+
 def measure():
     senders = f"{args.first_sender_core}-{args.first_sender_core + args.senders - 1}"
     command = ["taskset", "-c", senders, args.blast, "--to", collector["flows"], "--format", args.format]
     command += ["--rate", args.rate, "--secs", str(args.warm + args.seconds), "--threads", str(args.senders)]
-    command += ["--sources", str(max(7, args.senders))]
+    command += ["--sources", str(max(args.routers, args.senders))]
     command += ["--flood", f"{VICTIM},{args.flood},{args.warm}"] if args.flood else []
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as blast:
         blast.stdout.readline()
         time.sleep(args.warm)
-        began, before = time.time(), cpu_seconds()
+        began, before, threads_before = time.time(), cpu_seconds(), threads_ms()
         *onsets, sent = map(json.loads, blast.stdout)
-        ended, after = time.time(), cpu_seconds()
+        ended, after, threads_after = time.time(), cpu_seconds(), threads_ms()
     time.sleep(0.8)
 
     rate = sent["records"] / sent["secs"]
@@ -82,7 +93,9 @@ def measure():
     peak = int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{collector['process'].pid}/status").read_text())[1])
     print(f"{args.format} {rate / 1e6:.1f}M/s lost {1 - counted / sent['records']:.2%} ms/s", end=" ")
     print(*(f"{role[:3]} {value:.1f}" for role, value in ms.items()), end=" ")
-    print(f"{counted / sent['secs'] / sum(ms.values()) / 1000:.2f}M/CPU-s {peak >> 10}MiB")
+    print(f"{counted / sent['secs'] / sum(ms.values()) / 1000:.2f}M/CPU-s {peak >> 10}MiB", end=" threads ")
+    threads = {name: (spent - threads_before.get(name, 0)) / (ended - began) for name, spent in threads_after.items()}
+    print(*(f"{name[:3]} {spent:.0f}" for name, spent in threads.items() if spent >= 20))
     for onset in onsets:
         api = next(node["http"] for node in nodes if node["role"] == "controller") + "/api/v1"
         rules = [rule for rule in json.loads(get(api + "/rules"))["rules"] if rule["target"] == VICTIM + "/32"]

@@ -129,7 +129,7 @@ impl Intake {
     }
 
     /// Lets the exporters pass on what they have held back. Returns `read_through` in true time.
-    pub(crate) fn handle_tick(&mut self, sink: &mut Sink) -> Time {
+    pub(crate) fn handle_tick(&mut self, sink: &mut dyn TakesBatches) -> Time {
         self.follow_plan(sink);
         let (through, read_at) = (self.read_through, self.now.time_at(self.read_through));
         self.exporters.handle_tick(through, read_at, &mut |batch| sink.add(batch, through));

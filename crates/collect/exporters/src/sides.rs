@@ -46,25 +46,35 @@ impl Sides {
     /// Gives its direction to each sample that shows it by way of the others.
     #[inline]
     pub(crate) fn correct(&mut self, datagram: &mut Datagram, now: Ms) {
-        let agent = datagram.header.stream.agent;
-        let sources = datagram.sample_sources.iter().filter(|source| source.has_record);
+        let (Datagram { header, sample_sources, records, .. }, mut any_unknown) = (datagram, false);
+        if sample_sources.is_empty() {
+            return;
+        }
+        let agent = header.stream.agent;
         if self.noted.0 != (agent, now) {
             self.noted = ((agent, now), None);
         }
-        let mut any_unknown = false;
-        for (source, record) in sources.clone().zip(&datagram.records) {
-            any_unknown |= record.direction == Direction::Unknown;
-            let is_input = record.direction == Direction::Ingress;
-            let named = (if is_input { record.input } else { record.output }, is_input);
-            if record.direction != Direction::Unknown
-                && source.id == named.0.into()
-                && self.noted.1.replace(named) != Some(named)
-            {
-                self.note((agent, named.0, is_input, Proof::Named), now);
+        let sources = || sample_sources.iter().filter(|source| source.has_record);
+        let mut last = self.noted.1;
+        for (source, record) in sources().zip(&*records) {
+            let named = match record.direction {
+                Direction::Ingress => (record.input, true),
+                Direction::Egress => (record.output, false),
+                Direction::Unknown => {
+                    any_unknown = true;
+                    continue;
+                }
+            };
+            if last != Some(named) && source.id == named.0.into() {
+                last = Some(named);
+                self.note((agent, named.0, named.1, Proof::Named), now);
             }
         }
-        for (source, record) in sources.zip(&mut datagram.records).take_while(|_| any_unknown) {
-            if record.direction == Direction::Unknown {
+        self.noted.1 = last;
+        if any_unknown {
+            for (source, record) in
+                sources().zip(records).filter(|(_, it)| it.direction == Direction::Unknown)
+            {
                 record.direction = self.direction((agent, source.id), record, now);
             }
         }

@@ -210,3 +210,79 @@ impl Exporters {
         false
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use floodwall_flow::Decoder;
+    use floodwall_model::Time;
+    use floodwall_traffic::{Generator, Scenario, World};
+
+    use super::*;
+    use crate::Settings;
+
+    const START: Time = Time(1_800_000_000_000);
+    const AGENT: &str = r#"
+        seconds = 30
+        network = { customers = 5, addresses = 500 }
+        routers = { count = 1, records_per_second = 20_000, formats = ["sflow"] }
+    "#;
+
+    /// Each datagram of a busy agent, by its millisecond of arrival. Its path has a new fault, or none, every three seconds.
+    fn arrivals(seed: u64) -> BTreeMap<i64, Vec<Vec<u8>>> {
+        let world = Arc::new(World::new(Scenario::parse(AGENT).unwrap()).unwrap());
+        let (mut generator, mut rng) = (Generator::new(world, START, [0]), fastrand::Rng::with_seed(seed));
+        let (mut arrivals, mut fault) = (BTreeMap::<_, Vec<_>>::new(), (0, 0));
+        for now in 0..30_000 {
+            if now % 3_000 == 2_999 {
+                fault = (rng.u8(..10), rng.i64(1..1_500));
+            }
+            generator.tick(START.plus_ms(now), |datagram| {
+                let delay = match fault {
+                    (1, _) if rng.u8(..50) == 0 => return,
+                    (2, length) => rng.i64(0..=length / 20),
+                    (3, length) => (length - now % 3_000).max(0),
+                    (4, length) => length / 4,
+                    _ => 0,
+                };
+                arrivals.entry(now + delay).or_default().push(datagram.bytes.to_vec());
+            });
+        }
+        arrivals
+    }
+
+    #[test]
+    fn volleys_change_no_place_verdict_or_health_on_a_path_with_faults() {
+        let mut in_volleys = 0;
+        for arrivals in (0..4).map(arrivals) {
+            let mut both = [true, false]
+                .map(|it| (it, Exporters::new(Settings::default(), Decoder::default(), Instant(0), START)));
+            for now in 0..30_000 {
+                let [with, without] = both.each_mut().map(|(has_volleys, exporters)| {
+                    let (mut placed, mut state) = (Vec::new(), None);
+                    let mut count = |batch: &Batch| {
+                        placed.push((batch.sending.header, batch.sending.latest, batch.places.to_vec()));
+                    };
+                    for payload in arrivals.get(&now).into_iter().flatten() {
+                        for stream in exporters.exporters.values_mut().flat_map(|it| it.streams.values_mut())
+                        {
+                            stream.volley.take_if(|_| !*has_volleys);
+                            in_volleys += u32::from(stream.volley.is_some());
+                        }
+                        let source = ([127, 0, 0, 2], 6343).into();
+                        exporters.handle_datagram(source, payload, Instant(now * 1000), &mut count).unwrap();
+                    }
+                    if now % 25 == 0 {
+                        exporters.handle_tick(Instant(now * 1000), START.plus_ms(now), &mut count);
+                        let verdicts = Vec::from_iter(std::iter::from_fn(|| exporters.poll_verdict()));
+                        state = Some((verdicts, exporters.health(), exporters.seen_through()));
+                    }
+                    (placed, state)
+                });
+                assert_eq!(with, without, "at {now} ms");
+            }
+        }
+        assert!(in_volleys > 50_000, "{in_volleys}");
+    }
+}

@@ -3,7 +3,7 @@
 //! The first of a volley is observed and placed like any other. A calm clock can learn nothing from the others, since it would be
 //! told the same again. So their samples take the first one's place, unless the agent's [queue](crate::queue) says otherwise.
 
-use floodwall_flow::{Datagram, Format};
+use floodwall_flow::{Datagram, Format, Record};
 
 use super::placing::packets;
 use super::{Context, Stream};
@@ -14,7 +14,7 @@ use crate::span::{Ms, Span};
 use crate::{Place, Sending};
 
 /// How the last datagram was placed.
-pub(super) struct Volley {
+pub(crate) struct Volley {
     pub(super) heard: Heard,
     pub(super) taken: Taken,
     pub(super) sending: Sending,
@@ -63,9 +63,7 @@ impl Stream {
 /// Whether it has samples, all of them beyond suspicion and at this rate.
 #[inline]
 pub(super) fn can_be_in_volley(datagram: &Datagram, rate: u32) -> bool {
-    let is_odd = |any, it: &floodwall_flow::Record| {
-        any | it.is_suspect | (it.sampling_rate.map_or(0, u32::from) != rate)
-    };
+    let is_odd = |any, it: &Record| any | it.is_suspect | (it.sampling_rate.map_or(0, u32::from) != rate);
     datagram.header.stream.format == Format::Sflow
         && !datagram.records.iter().fold(datagram.records.is_empty(), is_odd)
 }
