@@ -72,7 +72,7 @@ fn main() {
         let began = cpu_ns();
         (0..SHARDS).for_each(|shard| collector.handle_watch(&shard.to_string().into(), &watch));
         if now % 200 == 0 {
-            collector.set_filters(now as u64, &filters);
+            collector.add_filters(now as u64, &std::mem::take(&mut filters));
             if !has("dual") {
                 collector.handle_ack(&"0".into());
             }

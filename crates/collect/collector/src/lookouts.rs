@@ -34,7 +34,7 @@ impl LookoutLanes {
         samples: impl Iterator<Item = (&'a Sample, IpAddr)> + Clone,
     ) {
         let Some(plans) = &self.plans else { return };
-        let customers = &plans.at(run.arrived.1.epoch()).customers;
+        let customers = &plans.at(run.arrived.epoch()).customers;
         for (lookout, forwarder) in self.forwarders.iter_mut() {
             let watched = samples.clone().filter_map(|(sample, source)| match lookout {
                 Lookout::Outbound => {
@@ -45,7 +45,7 @@ impl LookoutLanes {
             });
             for (nth, sample) in watched.enumerate() {
                 if nth == 0 {
-                    forwarder.begin(run.source, run.sent, run.arrived.1);
+                    forwarder.begin(run.source, run.sent, run.arrived);
                 }
                 forwarder.add(&sample);
             }

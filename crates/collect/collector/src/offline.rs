@@ -30,9 +30,8 @@ impl Offline {
         self.0.handle_shared(replica, &[]);
     }
 
-    pub fn set_filters(&mut self, version: u64, filters: &[Filter]) {
-        self.0.forwarder().set_filters(version, filters.iter());
-        self.0.set_targets(filters.iter().map(|filter| (filter.target, filter.answered().as_matched())));
+    pub fn add_filters(&mut self, version: u64, filters: &[Filter]) {
+        self.0.forwarder().change_filters(version, filters.iter().map(|it| (it.target, Some(it))));
     }
 
     /// Reads some datagrams as under a heavy load, on several threads.

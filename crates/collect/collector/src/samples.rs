@@ -7,12 +7,11 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use floodwall_alarm::Forwarder;
-use floodwall_model::{Instant, Time};
-use floodwall_sketch::{Sample, Treatment};
+use floodwall_model::Time;
+use floodwall_sketch::Sample;
 use floodwall_wire::dual::Source;
 
 use crate::apart::SourceIndex;
-use crate::attributions::Attributions;
 use crate::counting::Counting;
 
 /// What the samples of one datagram share.
@@ -24,8 +23,7 @@ pub(crate) struct DatagramRun {
     pub(crate) sent: Time,
     /// They are flow records, and not packet samples.
     pub(crate) are_flows: bool,
-    /// By both clocks.
-    pub(crate) arrived: (Instant, Time),
+    pub(crate) arrived: Time,
     /// Where its samples begin.
     pub(crate) first: usize,
 }
@@ -47,7 +45,8 @@ impl Samples {
 
     pub(crate) fn forward(&self, forwarder: &mut Forwarder) {
         for (run, samples) in self.by_run() {
-            forwarder.begin(run.source, run.sent, run.arrived.1);
+            forwarder.set_exporter(run.exporter);
+            forwarder.begin(run.source, run.sent, run.arrived);
             match run.are_flows {
                 true => samples.iter().for_each(|sample| forwarder.add_flow(sample)),
                 false => samples.iter().for_each(|sample| forwarder.add(sample)),
@@ -56,20 +55,9 @@ impl Samples {
     }
 
     /// Leaves out what was sent in the time that is `uncounted`.
-    pub(crate) fn count(
-        &self,
-        counting: &mut Counting,
-        attributions: &mut Attributions,
-        uncounted: &Range<Time>,
-    ) {
+    pub(crate) fn count(&self, counting: &mut Counting, uncounted: &Range<Time>) {
         for (run, samples) in self.by_run().filter(|(run, _)| !uncounted.contains(&run.sent)) {
-            attributions.begin(run.exporter, run.arrived.0, run.arrived.1);
             counting.add(run.exporter, run.place, samples);
-            for sample in samples {
-                if sample.treatment != Treatment::Trusted {
-                    attributions.add(sample);
-                }
-            }
         }
     }
 

@@ -2,6 +2,8 @@
 
 use std::net::IpAddr;
 
+use floodwall_flow::Record;
+use floodwall_sketch::{Sample, Treatment};
 use ipnet::IpNet;
 
 /// Disjoint ranges of addresses, first and last, in order.
@@ -15,11 +17,17 @@ impl Trusted {
         Self(ranges)
     }
 
-    #[inline(always)]
-    pub(crate) fn contains(&self, address: IpAddr) -> bool {
-        if self.0.is_empty() {
-            return false;
+    /// Marks those of some records' samples that come from a trusted source.
+    #[inline]
+    pub(crate) fn mark(&self, samples: &mut [Sample], records: &[Record]) {
+        if !self.0.is_empty() {
+            let trusted = samples.iter_mut().zip(records).filter(|(_, record)| self.contains(record.src));
+            trusted.for_each(|(sample, _)| sample.treatment = Treatment::Trusted);
         }
+    }
+
+    #[inline(always)]
+    fn contains(&self, address: IpAddr) -> bool {
         let next = self.0.partition_point(|(_, last)| *last < address);
         self.0.get(next).is_some_and(|(first, _)| *first <= address)
     }

@@ -14,32 +14,30 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// This makes nine tenths of a limit as unlikely to cross it as the test of chance asks.
 const DRAWS: f64 = floodwall_model::chance::THRESHOLD / 0.1;
 
-/// Splits each of the last `count` samples into the part that is evidence, and the rest.
+/// Splits a sample into the part that is evidence, and the rest, which goes at the end.
 #[cold]
-pub(crate) fn doubt(samples: &mut Vec<Sample>, count: usize, customers: &Customers) {
-    for place in samples.len() - count..samples.len() {
-        let sample = samples[place];
-        if sample.treatment != Treatment::Evidence || sample.packets <= 1 {
-            continue;
-        }
-        let limit = customers.owner(sample.dst).map(|row| {
-            let limits = &customers.row(row).limits;
-            limits.tightest_for_host().tighter(limits.subnet).tighter(limits.prefix)
+pub(crate) fn doubt(samples: &mut Vec<Sample>, place: usize, customers: &Customers) {
+    let sample = samples[place];
+    if sample.treatment != Treatment::Evidence || sample.packets <= 1 {
+        return;
+    }
+    let limit = customers.owner(sample.dst).map(|row| {
+        let limits = &customers.row(row).limits;
+        limits.tightest_for_host().tighter(limits.subnet).tighter(limits.prefix)
+    });
+    let (own, ms) =
+        (Volume { packets: sample.packets, bytes: sample.bytes }, sample.end.ms_since(sample.start));
+    // Rates are whole numbers. Always rounding down would halve the evidence at 1 in 2.
+    let rounding = f64::from(xxh3_64_with_seed(&sample.end.0.to_le_bytes(), place as u64) as u8) / 256.0;
+    let rate = limit.map_or(1, |limit| (proved_rate(own, ms, sample.rate, limit) + rounding) as u32);
+    if rate < sample.rate {
+        samples[place].rate = rate;
+        samples.push(Sample {
+            treatment: Treatment::Doubted,
+            is_rest: true,
+            rate: sample.rate - rate,
+            ..sample
         });
-        let (own, ms) =
-            (Volume { packets: sample.packets, bytes: sample.bytes }, sample.end.ms_since(sample.start));
-        // Rates are whole numbers. Always rounding down would halve the evidence at 1 in 2.
-        let rounding = f64::from(xxh3_64_with_seed(&sample.end.0.to_le_bytes(), place as u64) as u8) / 256.0;
-        let rate = limit.map_or(1, |limit| (proved_rate(own, ms, sample.rate, limit) + rounding) as u32);
-        if rate < sample.rate {
-            samples[place].rate = rate;
-            samples.push(Sample {
-                treatment: Treatment::Doubted,
-                is_rest: true,
-                rate: sample.rate - rate,
-                ..sample
-            });
-        }
     }
 }
 

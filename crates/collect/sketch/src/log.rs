@@ -53,6 +53,8 @@ pub struct Log {
     pub(crate) v6: Vec<(V6, Piece)>,
     pub(crate) large: Vec<Count>,
     units: Units,
+    /// The last rate that those have been told of.
+    rate: u32,
     /// By a hash of its host and class, the place of a recent piece in either family.
     recent: [u32; 1 << RECENT_BITS],
 }
@@ -65,7 +67,9 @@ impl Log {
     /// `rate` divides the packets and the bytes.
     #[inline(always)]
     pub(crate) fn add(&mut self, host: IpAddr, class: Class, count: Count, rate: u32) {
-        self.units.note(rate);
+        if std::mem::replace(&mut self.rate, rate) != rate {
+            self.units.note(rate);
+        }
         let Count { records, packets, bytes } = count;
         let amounts = if records >> RECORDS.1 | packets >> PACKETS.1 | bytes >> BYTES.1 == 0 {
             records << RECORDS.0 | packets << PACKETS.0 | bytes
@@ -111,7 +115,7 @@ impl Log {
         self.v4.clear();
         self.v6.clear();
         self.large.clear();
-        self.units = Units::default();
+        (self.units, self.rate) = Default::default();
     }
 }
 

@@ -2,6 +2,9 @@
 //!
 //! A network's addresses mostly share their first bits, so two or three passes are usual.
 
+use prefetch_index::prefetch_index;
+
+const CACHE_LINE: usize = 64;
 /// Below this many items, counting the digits costs more than comparing the keys.
 const RADIX_FROM: usize = 512;
 const DIGIT_BITS: u32 = 11;
@@ -25,6 +28,8 @@ pub(crate) fn sort<T: Copy + Default>(items: &mut [T], buffer: &mut Vec<T>, key:
         starts.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
         for item in items.iter() {
             let start = &mut starts[digit(item)];
+            // No processor follows so many streams by itself.
+            prefetch_index(&*other, *start as usize + 1 + CACHE_LINE / size_of::<T>());
             other[*start as usize] = *item;
             *start += 1;
         }

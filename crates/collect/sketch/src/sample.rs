@@ -58,5 +58,8 @@ impl Sample {
 /// So much of an amount as `part` is of `whole`, rounded down.
 #[inline]
 pub(crate) fn share(amount: u64, part: u64, whole: u64) -> u64 {
-    (u128::from(amount) * u128::from(part) / u128::from(whole)) as u64
+    match amount.checked_mul(part) {
+        Some(product) => product / whole,
+        None => (u128::from(amount) * u128::from(part) / u128::from(whole)) as u64,
+    }
 }

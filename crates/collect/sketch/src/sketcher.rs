@@ -38,6 +38,8 @@ pub struct Sketcher<E = Encoder> {
     plans: Plans,
     /// The second of the last sample, which is nearly always that of the next. It is not among `seconds`.
     current: (Epoch, OpenSecond),
+    /// Its moments.
+    current_times: Range<Time>,
     seconds: BTreeMap<Epoch, OpenSecond>,
     pieces: usize,
     shown: Flows,
@@ -71,6 +73,7 @@ impl<E: Encode> Sketcher<E> {
         Self {
             plans,
             current: (Epoch::MIN, OpenSecond::default()),
+            current_times: Range::default(),
             seconds: BTreeMap::new(),
             pieces: 0,
             shown: Flows::default(),
@@ -89,20 +92,25 @@ impl<E: Encode> Sketcher<E> {
     }
 
     /// Counts a sample, unless it is for no customer.
-    #[inline(always)]
     pub fn add(&mut self, sample: &Sample) {
-        self.add_under(sample.dst, sample);
+        self.add_all([(sample.dst, sample)].into_iter());
     }
 
+    /// Counts each of a few samples under an address.
     #[inline(always)]
-    pub(crate) fn add_under(&mut self, dst: IpAddr, sample: &Sample) {
-        let epoch = sample.end.epoch();
-        if sample.start >= Time::start_of(epoch) {
-            self.log(epoch).add(dst, sample.class, sample.count(), sample.rate);
-        } else {
-            self.spread(dst, sample);
+    pub(crate) fn add_all<'a>(&mut self, samples: impl Iterator<Item = (IpAddr, &'a Sample)>) {
+        for (dst, sample) in samples {
+            self.pieces += 1;
+            if (sample.start < self.current_times.start) | !self.current_times.contains(&sample.end) {
+                let epoch = sample.end.epoch();
+                if sample.start < Time::start_of(epoch) {
+                    self.spread(dst, sample);
+                    continue;
+                }
+                self.turn_to(epoch);
+            }
+            self.current.1.log.add(dst, sample.class, sample.count(), sample.rate);
         }
-        self.pieces += 1;
         if self.pieces > MOST_PIECES {
             self.make_room();
         }
@@ -118,6 +126,10 @@ impl<E: Encode> Sketcher<E> {
 
     #[inline(never)]
     fn turn_to(&mut self, epoch: Epoch) {
+        if self.current.0 == epoch {
+            return;
+        }
+        self.current_times = Time::start_of(epoch)..Time::start_of(epoch.saturating_add(1));
         let next = self.seconds.remove(&epoch).unwrap_or_else(|| {
             // The present second is the one that will be large.
             let log = if epoch > self.ended { std::mem::take(&mut self.spare) } else { Log::default() };

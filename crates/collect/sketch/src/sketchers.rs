@@ -60,7 +60,7 @@ impl Sketchers {
     /// Counts some samples of one router.
     #[inline]
     pub fn add(&mut self, exporter: IpAddr, samples: &[Sample]) {
-        samples.iter().for_each(|sample| self.hosts.add(sample));
+        self.hosts.add_all(samples.iter().map(|sample| (sample.dst, sample)));
         if !self.routers.is_empty() {
             self.add_to_links(exporter, samples);
         }
@@ -69,11 +69,10 @@ impl Sketchers {
     #[inline(never)]
     fn add_to_links(&mut self, exporter: IpAddr, samples: &[Sample]) {
         let Some(numbers) = self.routers.get(&exporter) else { return };
-        for sample in samples {
-            if let Some(number) = numbers.get(&sample.shape.headers().interface.unwrap_or(0)) {
-                self.links.add_under(Ipv4Addr::from_bits(*number).into(), sample);
-            }
-        }
+        self.links.add_all(samples.iter().filter_map(|sample| {
+            let number = numbers.get(&sample.shape.headers().interface.unwrap_or(0))?;
+            Some((Ipv4Addr::from_bits(*number).into(), sample))
+        }));
     }
 
     /// See [`Sketcher::oldest_held`].

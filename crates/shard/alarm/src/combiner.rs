@@ -37,6 +37,18 @@ impl<K: Eq + Hash, V: Default> Combiner<K, V> {
         &self.entries
     }
 
+    /// Has later values start new entries. Earlier ones have left the processor's cache, and looking at them would cost more.
+    pub(crate) fn start_afresh(&mut self) {
+        self.slots.fill(u32::MAX);
+    }
+
+    /// Takes out the entries of some keys.
+    pub(crate) fn extract(&mut self, is_taken: impl Fn(&K) -> bool) -> Vec<(K, V)> {
+        let taken = self.entries.extract_if(.., |(key, _)| is_taken(key)).collect();
+        self.entries.shrink_to(4 * self.entries.len());
+        taken
+    }
+
     pub(crate) fn clear(&mut self) {
         let count = self.entries.len().max(SLOTS);
         self.entries.clear();

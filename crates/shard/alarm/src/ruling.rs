@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_model::{Action, Blend, ClassSet, Filter, Fingerprint, Headers, Manual, Reach, Selector};
-use floodwall_wire::alarm::Tag;
 use ipnet::IpNet;
 
 /// For this long after a rule has changed, its matches may yet be chosen afresh on the traffic that they hit.
@@ -76,11 +75,6 @@ impl Ruling {
 
     pub(crate) fn reach(&self) -> Option<&Reach> {
         self.manual.0.as_ref()?.reach.as_ref()
-    }
-
-    #[inline]
-    pub(crate) fn hits_whole(&self, tag: Tag) -> bool {
-        tag.needs().without(self.whole).is_empty()
     }
 
     /// Whether it surely hits every one of some packets. A mean length is believed only for the matches of a search, which has

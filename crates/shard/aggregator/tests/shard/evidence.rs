@@ -298,14 +298,15 @@ async fn lost_deltas_hide_nothing_if_their_collector_was_heard_to_carry_none() {
     for (lost_after, worth) in [(10.0, Some(0.0)), (0.0, None)] {
         let mut shard = Shard::start().await;
         shard.collectors[0].flood = FLOOD / 20;
-        shard.run(1.0).await;
+        // The first loss must begin inside the flood's first second, and each is long enough to hold a heartbeat.
+        shard.run(0.8).await;
         shard.block_victim();
         shard.run(lost_after).await;
         for _ in 0..12 {
             let reaches = std::mem::take(&mut shard.collectors[1].reaches);
-            shard.run(0.1).await;
+            shard.run(0.25).await;
             shard.collectors[1].reaches = reaches;
-            shard.run(0.9).await;
+            shard.run(0.75).await;
         }
         assert_eq!(shard.lacking(6), worth, "from {lost_after} s into the rule");
     }

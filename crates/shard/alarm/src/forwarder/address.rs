@@ -18,8 +18,8 @@ pub(super) trait Address: Copy + Ord + Hash + Into<IpAddr> {
     /// A number for the prefix of this length that holds the address. Short of a host, neighbours' differ by one.
     fn prefix(self, length: u8) -> u64;
 
-    /// The first address of its subnet.
-    fn subnet(self) -> Self;
+    /// The first address of its prefix of this length.
+    fn truncated(self, length: u8) -> Self;
 
     /// Adds a sign of traffic to the address.
     fn sign(self, signs: &mut (Signs<4>, Signs<16>), slice: u64, weights: [u8; 3], row_length: u8);
@@ -46,8 +46,8 @@ impl Address for Ipv4Addr {
     }
 
     #[inline]
-    fn subnet(self) -> Self {
-        Self::from_bits(self.to_bits() >> 8 << 8)
+    fn truncated(self, length: u8) -> Self {
+        Self::from_bits(self.to_bits() & !u32::MAX.unbounded_shr(length.into()))
     }
 
     #[inline(always)]
@@ -79,8 +79,8 @@ impl Address for Ipv6Addr {
     }
 
     #[inline]
-    fn subnet(self) -> Self {
-        Self::from_bits(self.to_bits() >> 80 << 80)
+    fn truncated(self, length: u8) -> Self {
+        Self::from_bits(self.to_bits() & !u128::MAX.unbounded_shr(length.into()))
     }
 
     #[inline(always)]

@@ -13,7 +13,8 @@ use floodwall_wire::dual::Source;
 
 use super::Forwarder;
 use super::address::Address;
-use super::specimens::{KEPT, Specimens, mark_groups};
+use super::chains::Groups;
+use super::specimens::{KEPT, Specimens};
 use crate::slice_of;
 
 /// Of more specimens than this, ever fewer are looked at.
@@ -61,9 +62,10 @@ impl Sifter<'_> {
 
     /// Returns how many it has read.
     fn offer_recent<A: Address>(&mut self, kept: &Specimens<A>, times: (i64, i64)) -> usize {
-        let mut is_read = [self.draw.networks.is_empty(); _];
-        self.draw.networks.iter().for_each(|network| mark_groups::<A>(*network, &mut is_read));
-        kept.read(&is_read, times, |_| true, |it| self.offer(it.portion, { it.host }.into(), it.source))
+        let networks = &self.draw.networks;
+        let groups =
+            if networks.is_empty() { Groups::ALL } else { Groups::of::<A>(networks.iter().copied()) };
+        kept.read(&groups, times, |_| true, |it| self.offer(it.portion, { it.host }.into(), it.source))
     }
 
     fn finish(mut self, heard_ms: i64) -> Drawn {

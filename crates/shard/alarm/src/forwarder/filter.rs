@@ -1,5 +1,5 @@
-//! A Bloom filter of the watched hosts, subnets and blocks of subnets. What it lets through by mistake is sent exactly,
-//! which costs a little and is never wrong.
+//! A Bloom filter of hosts, subnets and blocks of subnets. What it lets through by mistake is looked up in vain or sent
+//! exactly, which costs a little and is never wrong.
 
 use std::marker::PhantomData;
 
@@ -8,7 +8,7 @@ use ipnet::IpNet;
 use super::address::{Address, spread};
 
 /// A prefix is entered as a host, as subnets or as blocks: the first of which it takes at most two to the power of this many.
-const MOST_ENTRIES: [u8; 3] = [0, 7, 12];
+const MOST_ENTRIES: [u8; 3] = [0, 8, 12];
 /// The fewest and the most words. Every record reads the filter, so it has only one for each entry or two.
 const WORDS: [usize; 2] = [64, 1 << 16];
 
@@ -76,19 +76,14 @@ impl<A: Address> Filter<A> {
         }
     }
 
-    #[inline]
-    pub(super) fn may_name(&self, host: A) -> bool {
-        self.has(0, host)
-    }
-
-    #[inline]
-    pub(super) fn may_name_subnet(&self, host: A) -> bool {
-        self.has(1, host)
+    #[inline(always)]
+    pub(super) fn may_be_in_wider(&self, host: A) -> bool {
+        self.has(1, host) | self.has(2, host) | self.is_everything
     }
 
     #[inline(always)]
     pub(super) fn may_contain(&self, host: A) -> bool {
-        self.has(0, host) | self.has(1, host) | self.has(2, host) | self.is_everything
+        self.has(0, host) | self.may_be_in_wider(host)
     }
 }
 

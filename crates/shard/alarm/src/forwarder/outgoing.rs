@@ -11,6 +11,7 @@ use ipnet::IpNet;
 use smallvec::SmallVec;
 
 use super::address::Address;
+use super::attributions::{Attributions, Number};
 use super::past::{Past, slices};
 use super::record::{DatagramOrigin, Record};
 use super::routes::{Route, Routes};
@@ -23,16 +24,25 @@ pub(super) struct Outgoing {
     pub(super) former: Vec<(Routes, Epoch)>,
     alarms: Vec<Alarm>,
     /// The origins of this tick, and after them those of its backfills, less their times of arrival.
-    runs: IndexSet<(DatagramOrigin, bool), FixedState>,
+    pub(super) runs: IndexSet<(DatagramOrigin, bool), FixedState>,
     /// By shard and run, the place of that shard's part of the run in its alarm.
     places: Vec<Vec<Option<u32>>>,
+    pub(super) attributions: Attributions,
     pub(super) random: fastrand::Rng,
 }
 
 impl Outgoing {
     pub(super) fn new(routes: Routes, seed: u64) -> Self {
-        let (alarms, runs, places) = Default::default();
-        Self { routes, former: Vec::new(), alarms, runs, places, random: fastrand::Rng::with_seed(seed) }
+        let (alarms, runs, places, attributions) = Default::default();
+        Self {
+            routes,
+            former: Vec::new(),
+            alarms,
+            runs,
+            places,
+            attributions,
+            random: fastrand::Rng::with_seed(seed),
+        }
     }
 
     /// The number of an origin's run in this tick.
@@ -114,6 +124,19 @@ impl Outgoing {
         weights.spread((record, traffic.last), &mut self.random, |slice, weights| {
             Ipv4Addr::from_bits(customer.mark).sign(signs, slice, weights, OF_CUSTOMER);
         });
+    }
+
+    /// Attributes a record to the ruled target that has this number and length, unless its row is narrower.
+    #[inline]
+    pub(super) fn attribute<A>(
+        &mut self,
+        (number, length): (Number, u8),
+        (record, origin): (&Record<A>, &DatagramOrigin),
+        route: Route,
+    ) {
+        if self.routes.kind(route).is_some_and(|kind| kind.row_length <= length) {
+            self.attributions.add(number, record, origin);
+        }
     }
 
     pub(super) fn add_total(&mut self, total: Total, past: &Past<'_>) {

@@ -9,7 +9,7 @@ use floodwall_fingerprint::thin;
 use floodwall_model::{Portion, Time};
 use floodwall_wire::alarm::{self as wire, PERIOD_MS, PERIODS, Period, Periods, Sampled, Tag};
 use floodwall_wire::dual::Source;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -82,7 +82,7 @@ pub(super) struct Profile {
     /// When each target had a rule, and the lengths of those targets.
     ruled: HashMap<IpNet, Periods>,
     ruled_lengths: BTreeSet<u8>,
-    standing: Vec<IpNet>,
+    standing: HashSet<IpNet>,
     /// `None` until the first specimen. Before that, the collector may be waiting for its routers' templates.
     ticked_at: Option<Time>,
     unsaved: Option<SavedPeriod>,
@@ -111,15 +111,18 @@ impl Profile {
         self.unsaved.take()
     }
 
-    /// Takes the targets of all rules in force.
-    pub(super) fn set_ruled(&mut self, targets: impl Iterator<Item = IpNet>) {
-        self.standing = targets.collect();
-        self.mark_standing();
+    /// Says whether a target has a rule from now on.
+    pub(super) fn set_ruled(&mut self, target: IpNet, is_ruled: bool) {
+        if !is_ruled {
+            self.standing.remove(&target);
+        } else if self.standing.insert(target) {
+            self.mark(target, 0);
+        }
     }
 
     fn mark_standing(&mut self) {
-        for place in 0..self.standing.len() {
-            self.mark(self.standing[place], 0);
+        for target in &self.standing {
+            *self.ruled.entry(*target).or_default() |= 1;
         }
     }
 

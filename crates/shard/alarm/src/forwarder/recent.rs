@@ -19,7 +19,7 @@ use super::filter::Filter;
 use super::record::{DatagramOrigin, Record};
 use crate::{HORIZON, KEPT_BYTES, SECOND};
 
-const LONGEST: Duration = Duration::from_secs((HORIZON / SECOND) as u64);
+pub(super) const LONGEST: Duration = Duration::from_secs((HORIZON / SECOND) as u64);
 /// While records come late, those that they may yet meet are kept in up to this many bytes, which is 22 million IPv4 records.
 const MOST_BYTES: usize = 256 << 20;
 /// A burst takes a second, its lateness is rounded down, and a watch takes time.
@@ -41,10 +41,10 @@ pub(super) struct Tick {
     pub(super) origins: Arc<[DatagramOrigin]>,
 }
 
-/// A record, with all but its host in 64 bits, which are zero once it has been sent.
+/// A record, with all but its host in 64 bits.
 ///
-/// From the lowest, those are the origin's 16, the tag's 6, and one that says if the record is *large*. A small record
-/// then has its length, lag, packets and bytes in the rest. A large one has 16 each for its length and lag, and
+/// From the lowest, those are the origin's 16, the tag's 6, one that says if it has been sent, and one that says if it is *large*.
+/// A small record then has its length, lag, packets and bytes in the rest. A large one has 16 each for its length and lag, and
 /// the next entry holds its amounts.
 #[derive(Clone, Copy)]
 #[repr(Rust, packed(4))]
@@ -53,10 +53,12 @@ struct Entry<A> {
     bits: u64,
 }
 
-const IS_LARGE: u64 = 1 << 22;
+const IS_SENT: u64 = 1 << 22;
+const IS_LARGE: u64 = 1 << 23;
+const HEAD_BITS: u32 = 24;
 const TIME_BITS: u32 = 9;
 const PACKET_BITS: u32 = 6;
-const BYTE_BITS: u32 = 17;
+const BYTE_BITS: u32 = 16;
 /// Added to a small record's lag, as a flow can seem to end a little after it arrived.
 const EARLY: i16 = 16;
 
@@ -87,13 +89,15 @@ pub(super) struct Recent<A> {
     entries: Vec<Entry<A>>,
     blocks: VecDeque<Block<A>>,
     bytes: usize,
+    /// For how long they are kept at most.
+    longest: Duration,
     /// The end of the last tick whose records it has forgotten.
     pub(super) kept_from: Time,
 }
 
 impl<A: Address> Recent<A> {
-    pub(super) fn new() -> Self {
-        Self { entries: Vec::new(), blocks: VecDeque::new(), bytes: 0, kept_from: Time(0) }
+    pub(super) fn new(longest: Duration) -> Self {
+        Self { entries: Vec::new(), blocks: VecDeque::new(), bytes: 0, longest, kept_from: Time(0) }
     }
 
     #[inline(always)]
@@ -105,12 +109,12 @@ impl<A: Address> Recent<A> {
         if (u64::from(length) | early) >> TIME_BITS | packets >> PACKET_BITS | bytes >> BYTE_BITS == 0 {
             let small =
                 ((bytes << PACKET_BITS | packets) << TIME_BITS | early) << TIME_BITS | u64::from(length);
-            self.entries.push(Entry { host, bits: head | small << 23 });
+            self.entries.push(Entry { host, bits: head | small << HEAD_BITS });
         } else if record.amounts != [0; 2] {
             let times = u64::from(length) | u64::from(lag.cast_unsigned()) << 16;
             let amounts = u64::from((record.amounts[0] as f32).to_bits())
                 | u64::from((record.amounts[1] as f32).to_bits()) << 32;
-            self.entries.push(Entry { host, bits: head | IS_LARGE | times << 23 });
+            self.entries.push(Entry { host, bits: head | IS_LARGE | times << HEAD_BITS });
             self.entries.push(Entry { host, bits: amounts });
         }
     }
@@ -120,7 +124,7 @@ impl<A: Address> Recent<A> {
         let is_over = |block: &Block<A>, bytes: usize| {
             let age = tick.running - block.tick.running;
             let is_awaited = !tick.late.is_zero() && age < tick.late + MARGIN;
-            age >= LONGEST || bytes > if is_awaited { MOST_BYTES } else { KEPT_BYTES }
+            age >= self.longest || bytes > if is_awaited { MOST_BYTES } else { KEPT_BYTES }
         };
         while let Some(block) = self.blocks.pop_front_if(|block| is_over(block, self.bytes)) {
             self.bytes -= block.bytes();
@@ -149,14 +153,13 @@ impl<A: Address> Recent<A> {
         self.blocks.push_back(block);
     }
 
-    /// Takes out the records inside some prefixes from the newest ticks, as far back as `reaches` says.
-    /// Those that `is_wanted` refuses stay.
-    pub(super) fn take(
+    /// Visits the records inside some prefixes from the newest ticks, as far back as `reaches` says. Each comes with its tick, and
+    /// with whether it has been sent, which may be changed.
+    pub(super) fn visit(
         &mut self,
         prefixes: &[IpNet],
         reaches: impl Fn(&Tick) -> bool,
-        mut is_wanted: impl FnMut(A, &Tick) -> bool,
-        mut each: impl FnMut(&Record<A>, DatagramOrigin),
+        mut each: impl FnMut(&Record<A>, &Tick, &mut bool),
     ) {
         let subnets = |prefix: &IpNet| A::prefixes(*prefix, A::LENGTHS[1], GROUP_BITS);
         let groups: Vec<usize> = match prefixes.iter().map(subnets).collect::<Option<Vec<_>>>() {
@@ -180,14 +183,31 @@ impl<A: Address> Recent<A> {
         }
         for Block { tick, entries, starts } in self.blocks.range_mut(from..) {
             for places in Block::<A>::groups(starts, &groups) {
-                let mut entries = entries[places]
-                    .iter_mut()
-                    .filter(|it| filter.may_contain(it.host) && it.bits != 0 && is_wanted(it.host, tick));
-                while let Some(record) = take_record(&mut entries) {
-                    each(&record, tick.origins[usize::from(record.origin)]);
+                let mut entries = entries[places].iter_mut().filter(|it| filter.may_contain(it.host));
+                while let Some(entry) = entries.next() {
+                    let (record, mut is_sent) =
+                        (unpack(*entry, || entries.next().copied()), entry.bits & IS_SENT != 0);
+                    each(&record, tick, &mut is_sent);
+                    entry.bits |= u64::from(is_sent) * IS_SENT;
                 }
             }
         }
+    }
+
+    /// The same for those that have not been sent, and which `is_wanted` picks. They then count as sent.
+    pub(super) fn take(
+        &mut self,
+        prefixes: &[IpNet],
+        reaches: impl Fn(&Tick) -> bool,
+        mut is_wanted: impl FnMut(A, &Tick) -> bool,
+        mut each: impl FnMut(&Record<A>, DatagramOrigin),
+    ) {
+        self.visit(prefixes, reaches, |record, tick, is_sent| {
+            if !*is_sent && is_wanted(record.host, tick) {
+                *is_sent = true;
+                each(record, tick.origins[usize::from(record.origin)]);
+            }
+        });
     }
 }
 
@@ -197,19 +217,13 @@ fn finest_group(subnet: u64) -> usize {
     spread(subnet, GROUP_BITS.into())
 }
 
-/// Unpacks the next record, and marks it as sent.
 #[inline]
-fn take_record<'a, A: Address + 'a>(
-    entries: &mut impl Iterator<Item = &'a mut Entry<A>>,
-) -> Option<Record<A>> {
-    let mut take =
-        || entries.next().map(|entry| std::mem::replace(entry, Entry { host: entry.host, bits: 0 }));
-    let Entry { host, bits } = take()?;
-    let (origin, tag, mut rest) = (bits as u16, Tag((bits >> 16) as u8 % 64), bits >> 23);
+fn unpack<A>(Entry { host, bits }: Entry<A>, next: impl FnOnce() -> Option<Entry<A>>) -> Record<A> {
+    let (origin, tag, mut rest) = (bits as u16, Tag((bits >> 16) as u8 % 64), bits >> HEAD_BITS);
     if bits & IS_LARGE != 0 {
-        let both = take()?.bits;
+        let both = next().map_or(0, |entry| entry.bits);
         let amounts = [both as u32, (both >> 32) as u32].map(|bits| f32::from_bits(bits) as i64);
-        return Some(Record { host, origin, amounts, lag: (rest >> 16) as i16, length: rest as u16, tag });
+        return Record { host, origin, amounts, lag: (rest >> 16) as i16, length: rest as u16, tag };
     }
     let mut field = |bits: u32| {
         let all = rest;
@@ -219,7 +233,7 @@ fn take_record<'a, A: Address + 'a>(
     let (length, lag, packets, bytes) =
         (field(TIME_BITS), field(TIME_BITS), field(PACKET_BITS), field(BYTE_BITS));
     let amounts = [packets as i64, bytes as i64];
-    Some(Record { host, origin, amounts, lag: lag as i16 - EARLY, length: length as u16, tag })
+    Record { host, origin, amounts, lag: lag as i16 - EARLY, length: length as u16, tag }
 }
 
 #[cfg(test)]
@@ -232,7 +246,7 @@ mod tests {
 
     #[test]
     fn small_and_large_records_come_back_whole_and_only_once() {
-        let amounts = [[1, 64], [63, 131_071], [64, 4000], [2, 131_072], [3 << 36, 5 << 43]];
+        let amounts = [[1, 64], [63, 65_535], [64, 4000], [2, 65_536], [3 << 36, 5 << 43]];
         let all = iproduct!(amounts, [-17, -16, 0, 495, 496, i16::MAX], [0, 511, 512, u16::MAX], [0, 63]);
         let records: Vec<_> = (all.zip(0..))
             .map(|((amounts, lag, length, tag), n)| {
@@ -240,7 +254,7 @@ mod tests {
                 Record { host, origin: n.into(), amounts, lag, length, tag: Tag(tag) }
             })
             .collect();
-        let mut recent = Recent::new();
+        let mut recent = Recent::new(LONGEST);
         records.iter().for_each(|record| recent.push(record));
         let origins = vec![DatagramOrigin::default(); 256].into();
         recent.end_tick(&Tick { running: Duration::ZERO, read_at: Time(0), late: Duration::ZERO, origins });

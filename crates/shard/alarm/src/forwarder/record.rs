@@ -8,6 +8,8 @@ use floodwall_wire::dual::Source;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct DatagramOrigin {
     pub(super) source: Source,
+    /// The number of its router.
+    pub(super) exporter: u32,
     /// Another copy of its source counts.
     pub(super) is_spare: bool,
     pub(super) rate: u32,

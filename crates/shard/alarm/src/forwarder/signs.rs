@@ -65,6 +65,14 @@ impl Chances {
         [host, subnet, row]
     }
 
+    /// The highest of those.
+    #[inline(always)]
+    pub(super) fn highest(self, amounts: [f32; 2]) -> f32 {
+        let higher = |one: f32, other: f32| if one > other { one } else { other };
+        let [host, subnet, row] = self.by_level(amounts);
+        higher(host, higher(subnet, row))
+    }
+
     /// For traffic that is no part of any wider target's.
     #[inline]
     pub(super) fn of_host_alone(self) -> Self {

@@ -1,4 +1,4 @@
-//! Adds up a tick's watched records that differ only in their amounts.
+//! Adds up a tick's backfilled records that differ only in their amounts.
 
 use floodwall_wire::alarm::{Sum, Tag};
 

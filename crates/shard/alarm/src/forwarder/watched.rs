@@ -29,8 +29,8 @@ pub(super) struct Watched {
     presumed: HashSet<IpNet>,
     /// The targets for which that has changed since the last tick.
     pub(super) retotalled: BTreeSet<IpNet>,
-    /// Those that have gone since the filters were made. Their sums are still sent, and may yet prove a flood.
-    pub(super) gone: HashSet<IpNet>,
+    /// Those that have gone lately. Their sums are still sent, and may yet prove a flood.
+    gone: HashSet<IpNet>,
 }
 
 impl Watched {
@@ -117,8 +117,9 @@ impl Watched {
         self.wanted.contains_key(&prefix) || self.gone.contains(&prefix)
     }
 
-    pub(super) fn all(&self) -> impl Iterator<Item = IpNet> + Clone {
-        self.wanted.keys().copied()
+    /// Takes the prefixes that have gone and are not wanted again. Their sums end here.
+    pub(super) fn take_gone(&mut self) -> impl Iterator<Item = IpNet> {
+        std::mem::take(&mut self.gone).into_iter().filter(|prefix| !self.wanted.contains_key(prefix))
     }
 }
 
