@@ -32,7 +32,7 @@ pub use detector::{
 pub use division::without_rows;
 use floodwall_model::{Time, subnet_of};
 use floodwall_wire::alarm::SLICE_MS;
-pub use forwarder::{Forwarder, SavedPeriod};
+pub use forwarder::{Blocks, Forwarder, SavedPeriod};
 use ipnet::IpNet;
 pub use lookouts::Lookouts;
 

@@ -2,6 +2,7 @@
 
 use super::{DeltaId, Outbox, SpoolChanges};
 use crate::shelf;
+use floodwall_node::Frame;
 
 /// The next incarnation holds all of it in memory.
 const MOST_BYTES: usize = 128 << 20;
@@ -21,7 +22,7 @@ impl Outbox {
             if bytes > MOST_BYTES {
                 break;
             }
-            let frame = kept.frame.clone().or_else(|| shelf::read(kept.place.as_ref()?).ok());
+            let frame = kept.frame.clone().or_else(|| shelf::read(kept.place.as_ref()?).ok().map(Frame));
             changes.remove.retain(|paid| *paid != id);
             changes.insert.extend(frame.map(|frame| (id, frame)));
         }

@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use floodwall_model::{Instant, UNSAVED_FOR};
 use floodwall_node::Frame;
 
 use super::{DeltaId, Outbox, only};
-use crate::shelf::Place;
+use crate::shelf::{Place, Shelver};
 
-/// Deltas that most replicas have go to the shelf as soon as there are this many bytes of them.
+/// Deltas that most replicas have go to the shelf as soon as there are this many bytes of them. While the shelf has little, a
+/// quarter as many will do.
 pub(super) const SHELVED_AT_ONCE: usize = 8 << 20;
 /// The others follow when memory holds this much. Until then they are on the spool, which outlasts the process.
 const CROWDED_BYTES: usize = 128 << 20;
@@ -22,10 +24,14 @@ pub(super) const OWED_FOR: Duration = Duration::from_secs(300);
 /// How much is read back for a replica beyond its credit, so that its next acknowledgement finds some ready.
 const READ_AHEAD_BYTES: usize = 64 << 10;
 
-impl Outbox {
+impl Shelver for Outbox {
+    type Id = DeltaId;
+
     /// The oldest deltas in memory, if enough are due to fill a file.
-    pub(crate) fn due_for_shelf(&self) -> Vec<(DeltaId, Frame)> {
-        if self.ledger.stats.bytes < SHELVED_AT_ONCE {
+    fn due_for_shelf(&self) -> Vec<(DeltaId, Bytes)> {
+        let has_little = self.ledger.stats.shelved_bytes < 16 * SHELVED_AT_ONCE as u64;
+        let at_once = if has_little { SHELVED_AT_ONCE / 4 } else { SHELVED_AT_ONCE };
+        if self.ledger.stats.bytes < at_once {
             return Vec::new();
         }
         let is_crowded = self.ledger.stats.bytes >= CROWDED_BYTES;
@@ -41,15 +47,12 @@ impl Outbox {
         let mut bytes = 0;
         let last = due.iter().position(|(.., frame)| {
             bytes += frame.0.len();
-            bytes >= SHELVED_AT_ONCE
+            bytes >= at_once
         });
-        due[..last.map_or(0, |last| last + 1)]
-            .iter()
-            .map(|(_, id, frame)| (*id, Frame::clone(frame)))
-            .collect()
+        due[..last.map_or(0, |last| last + 1)].iter().map(|(_, id, frame)| (*id, frame.0.clone())).collect()
     }
 
-    pub(crate) fn handle_shelved(&mut self, places: Vec<(DeltaId, Place)>) {
+    fn handle_shelved(&mut self, places: Vec<(DeltaId, Place)>) {
         for (id, place) in places {
             let Some(stream) = self.streams.get_mut(&(id.shard, id.incarnation)) else { continue };
             let Some(kept) = stream.kept.get_mut(&id.sequence) else { continue };
@@ -62,7 +65,7 @@ impl Outbox {
     }
 
     /// The deltas on the shelf that are next to be resent.
-    pub(crate) fn due_for_recall(&self) -> BTreeMap<DeltaId, Place> {
+    fn due_for_recall(&self) -> Vec<(DeltaId, Place)> {
         let mut due = BTreeMap::new();
         for (&(shard, incarnation), stream) in &self.streams {
             for (name, debt) in &stream.debts {
@@ -79,19 +82,21 @@ impl Outbox {
                 }
             }
         }
-        due
+        due.into_iter().collect()
     }
 
     /// Takes a delta back until it has been sent. One that could not be read is given up.
-    pub(crate) fn handle_recalled(&mut self, id: DeltaId, frame: Option<Frame>) {
+    fn handle_recalled(&mut self, id: DeltaId, frame: Option<Bytes>) {
         let stream = self.streams.get_mut(&(id.shard, id.incarnation));
         let Some(kept) = stream.and_then(|stream| stream.kept.get_mut(&id.sequence)) else { return };
-        let Some(frame) = frame else { return self.give_up(id) };
+        let Some(frame) = frame.map(Frame) else { return self.give_up(id) };
         self.ledger.unload(kept);
         self.ledger.stats.bytes += frame.0.len();
         kept.frame = Some(frame);
     }
+}
 
+impl Outbox {
     /// Gives up deltas until the bounds on age and size hold.
     pub(crate) fn enforce_bounds(&mut self, now: Instant) {
         while let Some(id) = self.least_needed(now) {

@@ -119,7 +119,7 @@ fn old_deltas_of_minutes_that_were_saved_without_them_are_given_up() {
 struct Busy {
     world: World,
     outbox: Outbox,
-    shelf: Shelf,
+    shelf: Shelf<DeltaId>,
     second: u64,
     errors: usize,
 }

@@ -21,6 +21,12 @@ pub(super) trait Address: Copy + Ord + Hash + Into<IpAddr> {
     /// The first address of its prefix of this length.
     fn truncated(self, length: u8) -> Self;
 
+    /// `out` has its length.
+    fn write(self, out: &mut [u8]);
+
+    /// The one with which some bytes start.
+    fn read(bytes: &[u8]) -> Self;
+
     /// Adds a sign of traffic to the address.
     fn sign(self, signs: &mut (Signs<4>, Signs<16>), slice: u64, weights: [u8; 3], row_length: u8);
 
@@ -48,6 +54,16 @@ impl Address for Ipv4Addr {
     #[inline]
     fn truncated(self, length: u8) -> Self {
         Self::from_bits(self.to_bits() & !u32::MAX.unbounded_shr(length.into()))
+    }
+
+    #[inline(always)]
+    fn write(self, out: &mut [u8]) {
+        out.copy_from_slice(&self.octets());
+    }
+
+    #[inline(always)]
+    fn read(bytes: &[u8]) -> Self {
+        Self::from_octets(*bytes.first_chunk().expect("they start with an address"))
     }
 
     #[inline(always)]
@@ -81,6 +97,16 @@ impl Address for Ipv6Addr {
     #[inline]
     fn truncated(self, length: u8) -> Self {
         Self::from_bits(self.to_bits() & !u128::MAX.unbounded_shr(length.into()))
+    }
+
+    #[inline(always)]
+    fn write(self, out: &mut [u8]) {
+        out.copy_from_slice(&self.octets());
+    }
+
+    #[inline(always)]
+    fn read(bytes: &[u8]) -> Self {
+        Self::from_octets(*bytes.first_chunk().expect("they start with an address"))
     }
 
     #[inline(always)]

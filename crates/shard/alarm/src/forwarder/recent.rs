@@ -3,48 +3,29 @@
 //! Some watch starts at nearly every tick, and reading all records each time would cost more than the rest of the lane.
 //! So each tick's records are sorted into groups by a hash of their subnet, and a watch reads only its own group.
 
-use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::Time;
-use floodwall_wire::alarm::Tag;
+use floodwall_wire::alarm::{SLICE_MS, Tag};
 use ipnet::IpNet;
 use itertools::Itertools;
 use prefetch_index::prefetch_index;
 
 use super::address::{Address, spread};
+use super::blocks::{Block, Blocks, Tick};
 use super::filter::Filter;
 use super::record::{DatagramOrigin, Record};
-use crate::{HORIZON, KEPT_BYTES, SECOND};
 
-pub(super) const LONGEST: Duration = Duration::from_secs((HORIZON / SECOND) as u64);
-/// While records come late, those that they may yet meet are kept in up to this many bytes, which is 22 million IPv4 records.
-const MOST_BYTES: usize = 256 << 20;
-/// A burst takes a second, its lateness is rounded down, and a watch takes time.
-const MARGIN: Duration = Duration::from_secs(4);
 /// A tick has a group for about this many records, and at most two to the power of `GROUP_BITS`.
 const GROUP_SIZE: usize = 8;
 const GROUP_BITS: u8 = 10;
 /// Up to this many groups of every tick fit the processor's cache.
 const FETCHED_AHEAD: usize = 32;
 
-/// The end of a tick.
-#[derive(Clone)]
-pub(super) struct Tick {
-    /// How long the collector had been running.
-    pub(super) running: Duration,
-    pub(super) read_at: Time,
-    /// How late records have lately come, at any collector.
-    pub(super) late: Duration,
-    pub(super) origins: Arc<[DatagramOrigin]>,
-}
-
 /// A record, with all but its host in 64 bits.
 ///
-/// From the lowest, those are the origin's 16, the tag's 6, one that says if it has been sent, and one that says if it is *large*.
-/// A small record then has its length, lag, packets and bytes in the rest. A large one has 16 each for its length and lag, and
+/// From the lowest, those are the origin's 16, the tag's 6, and one that says if the record is *large*. A small record
+/// then has its length, lag, packets and bytes in the rest. A large one has 16 each for its length and lag, and
 /// the next entry holds its amounts.
 #[derive(Clone, Copy)]
 #[repr(Rust, packed(4))]
@@ -53,56 +34,68 @@ struct Entry<A> {
     bits: u64,
 }
 
-const IS_SENT: u64 = 1 << 22;
-const IS_LARGE: u64 = 1 << 23;
-const HEAD_BITS: u32 = 24;
+impl<A: Address> Entry<A> {
+    const BYTES: usize = size_of::<Self>();
+
+    #[inline(always)]
+    fn write(self, out: &mut [u8]) {
+        let (host, bits) = out.split_at_mut(size_of::<A>());
+        self.host.write(host);
+        bits.copy_from_slice(&self.bits.to_ne_bytes());
+    }
+
+    #[inline(always)]
+    fn read(bytes: &[u8]) -> Self {
+        Self {
+            host: A::read(bytes),
+            bits: u64::from_ne_bytes(*bytes.last_chunk().expect("it ends with them")),
+        }
+    }
+}
+
+const IS_LARGE: u64 = 1 << 22;
+const HEAD_BITS: u32 = 23;
 const TIME_BITS: u32 = 9;
 const PACKET_BITS: u32 = 6;
-const BYTE_BITS: u32 = 16;
+const BYTE_BITS: u32 = 17;
 /// Added to a small record's lag, as a flow can seem to end a little after it arrived.
 const EARLY: i16 = 16;
 
-struct Block<A> {
-    tick: Tick,
-    entries: Box<[Entry<A>]>,
-    /// Where each group starts, and the last one ends. There is a power of two of groups.
-    starts: Box<[u32]>,
-}
-
-impl<A> Block<A> {
-    fn bytes(&self) -> usize {
-        size_of::<Self>()
-            + size_of_val(&*self.entries)
-            + size_of_val(&*self.starts)
-            + size_of_val(&*self.tick.origins)
+/// A block's body has its entries, and then where each group starts and the last one ends. There is a power of two of groups.
+impl Block {
+    fn starts(&self) -> &[[u8; 4]] {
+        self.body[self.body.len() - 4 * (self.groups + 1)..].as_chunks().0
     }
 
-    /// The places of the groups that hold these of the finest groups, which are in order.
-    fn groups<'a>(starts: &'a [u32], finest: &'a [usize]) -> impl Iterator<Item = Range<usize>> + 'a {
-        let groups = finest.iter().map(|group| (group * (starts.len() - 1)) >> GROUP_BITS).dedup();
-        groups.map(|group| starts[group] as usize..starts[group + 1] as usize)
+    /// Its groups that hold these of the finest groups, which are in order.
+    fn groups_of(&self, finest: &[usize]) -> impl Iterator<Item = usize> {
+        finest.iter().map(|group| (group * self.groups) >> GROUP_BITS).dedup()
+    }
+
+    /// The places of their entries.
+    fn places(&self, finest: &[usize]) -> impl Iterator<Item = Range<usize>> {
+        let start = |group: usize| u32::from_ne_bytes(self.starts()[group]) as usize;
+        self.groups_of(finest).map(move |group| start(group)..start(group + 1))
     }
 }
 
 pub(super) struct Recent<A> {
-    /// This tick's.
+    /// This tick's, and the most slices that any of their flows has lasted.
     entries: Vec<Entry<A>>,
-    blocks: VecDeque<Block<A>>,
-    bytes: usize,
-    /// For how long they are kept at most.
-    longest: Duration,
-    /// The end of the last tick whose records it has forgotten.
-    pub(super) kept_from: Time,
+    longest_flow: u16,
+    pub(super) blocks: Blocks,
 }
 
 impl<A: Address> Recent<A> {
+    /// It keeps records for `longest` at most.
     pub(super) fn new(longest: Duration) -> Self {
-        Self { entries: Vec::new(), blocks: VecDeque::new(), bytes: 0, longest, kept_from: Time(0) }
+        Self { entries: Vec::new(), longest_flow: 0, blocks: Blocks::new(longest) }
     }
 
     #[inline(always)]
     pub(super) fn push(&mut self, record: &Record<A>) {
         let Record { host, origin, amounts: [packets, bytes], lag, length, tag } = *record;
+        self.longest_flow = self.longest_flow.max(length);
         let head = u64::from(origin) | u64::from(tag.0) << 16;
         let (early, [packets, bytes]) =
             (u64::from(lag.wrapping_add(EARLY).cast_unsigned()), [packets as u64, bytes as u64]);
@@ -121,39 +114,35 @@ impl<A: Address> Recent<A> {
 
     /// Puts this tick's records with the earlier ones, and forgets those that are too old or have no room.
     pub(super) fn end_tick(&mut self, tick: &Tick) {
-        let is_over = |block: &Block<A>, bytes: usize| {
-            let age = tick.running - block.tick.running;
-            let is_awaited = !tick.late.is_zero() && age < tick.late + MARGIN;
-            age >= self.longest || bytes > if is_awaited { MOST_BYTES } else { KEPT_BYTES }
-        };
-        while let Some(block) = self.blocks.pop_front_if(|block| is_over(block, self.bytes)) {
-            self.bytes -= block.bytes();
-            self.kept_from = block.tick.read_at;
-        }
+        // A long flow's signs ask for watches from its start.
+        let slices = std::mem::take(&mut self.longest_flow);
+        self.blocks.need(Duration::from_millis(u64::from(slices) * SLICE_MS as u64));
+        self.blocks.end_tick(tick);
         if self.entries.is_empty() {
             return;
         }
         let groups = (self.entries.len() / GROUP_SIZE).next_power_of_two().min(1 << GROUP_BITS);
         let group_of =
             |entry: &Entry<A>| (finest_group(entry.host.prefix(A::LENGTHS[1])) * groups) >> GROUP_BITS;
-        let (mut entries, mut starts): (Box<[_]>, Box<[u32]>) =
-            (self.entries[..].into(), vec![0; groups + 1].into());
+        let (len, mut starts) = (self.entries.len() * Entry::<A>::BYTES, vec![0u32; groups + 1]);
+        let mut body = Vec::with_capacity(len + size_of_val(&*starts));
+        body.resize(len, 0);
         // Each place first counts the group before it, then is that group's start, and moves on to its end.
         self.entries.iter().for_each(|entry| starts[group_of(entry) + 1] += 1);
         starts.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
         for entry in &self.entries {
             let place = &mut starts[group_of(entry) + 1];
-            entries[*place as usize] = *entry;
+            entry.write(&mut body[*place as usize * Entry::<A>::BYTES..][..Entry::<A>::BYTES]);
             *place += 1;
         }
+        body.extend(starts.into_iter().flat_map(u32::to_ne_bytes));
+        self.blocks.push(tick, body.into(), groups);
+        let room = 4 * self.entries.len().max(256);
         self.entries.clear();
-        self.entries.shrink_to(4 * entries.len().max(256));
-        let block = Block { tick: tick.clone(), entries, starts };
-        self.bytes += block.bytes();
-        self.blocks.push_back(block);
+        self.entries.shrink_to(room);
     }
 
-    /// Visits the records inside some prefixes from the newest ticks, as far back as `reaches` says. Each comes with its tick, and
+    /// Visits the records inside some prefixes from the newest ticks in memory, as far back as `reaches` says. Each comes with its tick, and
     /// with whether it has been sent, which may be changed.
     pub(super) fn visit(
         &mut self,
@@ -168,29 +157,34 @@ impl<A: Address> Recent<A> {
             }
             None => (0..1 << GROUP_BITS).collect(),
         };
-        let count = self.blocks.iter().rev().take_while(|block| reaches(&block.tick)).count();
-        let (from, filter) = (self.blocks.len() - count, Filter::of(prefixes.iter().copied()));
+        let (blocks, filter) = (self.blocks.newest(reaches), Filter::of(prefixes.iter().copied()));
         // All of this is cold, so the misses of one pass overlap.
         if groups.len() <= FETCHED_AHEAD {
-            for Block { starts, .. } in self.blocks.range(from..) {
-                groups
-                    .iter()
-                    .for_each(|group| prefetch_index(starts, (group * (starts.len() - 1)) >> GROUP_BITS));
+            for block in &blocks {
+                block.groups_of(&groups).for_each(|group| prefetch_index(block.starts(), group));
             }
-            for Block { entries, starts, .. } in self.blocks.range(from..) {
-                Block::<A>::groups(starts, &groups).for_each(|places| prefetch_index(entries, places.start));
+            for block in &blocks {
+                block
+                    .places(&groups)
+                    .for_each(|it| prefetch_index(&block.body, it.start * Entry::<A>::BYTES));
             }
         }
-        for Block { tick, entries, starts } in self.blocks.range_mut(from..) {
-            for places in Block::<A>::groups(starts, &groups) {
-                let mut entries = entries[places].iter_mut().filter(|it| filter.may_contain(it.host));
-                while let Some(entry) = entries.next() {
-                    let (record, mut is_sent) =
-                        (unpack(*entry, || entries.next().copied()), entry.bits & IS_SENT != 0);
-                    each(&record, tick, &mut is_sent);
-                    entry.bits |= u64::from(is_sent) * IS_SENT;
+        for block in blocks {
+            let mut sent = std::mem::take(&mut block.sent);
+            for places in block.places(&groups) {
+                let bytes = &block.body[places.start * Entry::<A>::BYTES..places.end * Entry::<A>::BYTES];
+                let entries = bytes.chunks_exact(Entry::<A>::BYTES).map(Entry::read).zip(places);
+                let mut entries = entries.filter(|(entry, _)| filter.may_contain(entry.host));
+                while let Some((entry, place)) = entries.next() {
+                    let mut is_sent = sent.get(place / 64).is_some_and(|word| word >> (place % 64) & 1 == 1);
+                    each(&unpack(entry, || Some(entries.next()?.0)), &block.tick, &mut is_sent);
+                    if is_sent {
+                        sent.resize(block.body.len() / Entry::<A>::BYTES / 64 + 1, 0);
+                        sent[place / 64] |= 1 << (place % 64);
+                    }
                 }
             }
+            block.sent = sent;
         }
     }
 
@@ -240,13 +234,15 @@ fn unpack<A>(Entry { host, bits }: Entry<A>, next: impl FnOnce() -> Option<Entry
 mod tests {
     use std::net::Ipv4Addr;
 
+    use floodwall_model::Time;
     use itertools::iproduct;
 
     use super::*;
+    use crate::forwarder::blocks::LONGEST;
 
     #[test]
     fn small_and_large_records_come_back_whole_and_only_once() {
-        let amounts = [[1, 64], [63, 65_535], [64, 4000], [2, 65_536], [3 << 36, 5 << 43]];
+        let amounts = [[1, 64], [63, 131_071], [64, 4000], [2, 131_072], [3 << 36, 5 << 43]];
         let all = iproduct!(amounts, [-17, -16, 0, 495, 496, i16::MAX], [0, 511, 512, u16::MAX], [0, 63]);
         let records: Vec<_> = (all.zip(0..))
             .map(|((amounts, lag, length, tag), n)| {

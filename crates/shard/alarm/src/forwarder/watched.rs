@@ -82,9 +82,18 @@ impl Watched {
         }
     }
 
-    /// All that was asked for has been sent.
-    pub(super) fn end_tick(&mut self, now: Time) {
-        (self.new, self.totalled_past, self.excerpts) = Default::default();
+    /// The prefixes of the new watches and excerpts, each with the time from which it is asked for.
+    pub(super) fn asked(&self) -> impl Iterator<Item = (IpNet, Time)> {
+        let excerpts = self.excerpts.iter().map(|(host, arrivals)| (*host, arrivals.start));
+        self.new.iter().map(|(prefix, since)| (*prefix, *since)).chain(excerpts)
+    }
+
+    /// All that was asked for has been sent, except what `lacks` some records. That is asked for again.
+    pub(super) fn end_tick(&mut self, now: Time, lacks: impl Fn(IpNet, Time) -> bool) {
+        self.new.retain(|prefix, since| lacks(*prefix, *since) && self.wanted.contains_key(prefix));
+        self.excerpts.retain(|host, arrivals| lacks(*host, arrivals.start));
+        self.totalled_past =
+            self.totalled_past.drain().filter(|(host, _)| self.new.contains_key(host)).collect();
         self.now = now;
     }
 

@@ -127,6 +127,8 @@ pub(crate) struct Shard {
     /// Whether they keep their disks, and what each has saved there.
     pub(crate) keeps_disks: bool,
     disks: Vec<Vec<SavedPeriod>>,
+    /// For the first collectors' IPv4 records.
+    pub(crate) shelves: Vec<crate::shelf::Shelf>,
     pub(crate) all_crossings: Vec<(Time, Crossing)>,
     /// Those of all alarms.
     pub(crate) bytes: usize,
@@ -172,6 +174,7 @@ impl Shard {
             detector: Detector::new(plans.clone(), now),
             forwarders: (0..collectors as u64).map(|seed| Forwarder::new(plans.clone(), seed, now)).collect(),
             sibling: None,
+            shelves: Vec::new(),
             plans,
             samples: Vec::new(),
             copies: Vec::new(),
@@ -395,6 +398,8 @@ impl Shard {
             if now.0 % RULES_MS == 0 {
                 forwarder.set_filters(self.version, self.filters.values());
             }
+            let mut shelf = self.shelves.get_mut(usize::from(collector));
+            shelf.iter_mut().for_each(|it| it.exchange(forwarder.blocks()[0], now));
             forwarder.poll_alarms(Instant(now.0 * 1000), now, |_, mut alarm| {
                 if self.divides && self.detector.left_places().contains(&true) {
                     let rows = &self.plans.at(now.epoch()).customers;
@@ -419,6 +424,7 @@ impl Shard {
                     alarm.answered.first().map(|(_, number)| *number),
                 );
             });
+            shelf.into_iter().for_each(|it| it.exchange(forwarder.blocks()[0], now));
         }
         let mut crossings = Vec::new();
         for _ in 0..self.poll_ms.map_or(4, |ms| usize::from(now.0 % ms == 0)) {
