@@ -132,6 +132,16 @@ pub fn places(policy: &Policy, is_large: bool) -> usize {
     if is_large { budget } else { budget - budget / 10 }
 }
 
+/// The twentieth of the ordinary places that covers keep free, so that a row's first flood need not wait for a commit.
+pub fn spare_places(ordinary: usize) -> usize {
+    ordinary / 20
+}
+
+/// How many rules may be in force outside a storm.
+pub fn calm_places(policy: &Policy) -> usize {
+    places(policy, false) - spare_places(places(policy, false))
+}
+
 /// What a row accepts from a rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Terms {

@@ -24,10 +24,12 @@ pub struct EdgeReport {
     pub are_drops_shared: bool,
     /// Why the edge does not hold what it should.
     pub trouble: Option<String>,
-    /// Set while some filters do not fit the edge: how many rules do.
+    /// Set while the filters leave the edge too few routes free: how many rules would not.
     pub room_for: Option<u32>,
     /// Set by an edge that counts routes: how many more ordinary floods may take.
     pub free_routes: Option<u32>,
+    /// How fast its routers install changes, if that is stated.
+    pub routes_per_second: Option<u32>,
     /// What is in effect of the filters that it lacks, where anything is, sorted by target.
     pub parts: Vec<Part>,
     /// The targets whose fingerprints it has no room for, in order. It matches whole protocols and signatures there.

@@ -61,6 +61,8 @@ pub struct ProvisionalFilter {
     pub warrant: Option<Bytes>,
     /// It is for a large flood, and may take the last tenth of the budget.
     pub is_large: bool,
+    /// It is for several of a storm's victims. A slow edge installs other floods' filters first.
+    pub is_cover: bool,
     /// When the newest record behind its proof reached a collector.
     pub arrived_at: Time,
     /// A digest of all that the controller's plan says of its target.

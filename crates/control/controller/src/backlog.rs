@@ -32,7 +32,8 @@ impl Work {
     fn lines(&self) -> usize {
         1 + match self {
             Self::Evidence(Evidence::Crossings { crossings, .. }) => crossings.len(),
-            Self::Evidence(..) => 0,
+            Self::Evidence(Evidence::Rising(hosts)) => hosts.len(),
+            Self::Evidence(Evidence::Readings(_)) => 0,
             Self::Report(_, EdgeReport { lacks, drops, orphans, .. }) => {
                 let drops = drops.as_ref().map_or(0, |drops| drops.filters.len() + drops.uncounted.len());
                 orphans.len() + drops + if let Lacks::Only(targets) = lacks { targets.len() } else { 0 }
@@ -43,11 +44,17 @@ impl Work {
     /// Takes a slice from its end, unless that would be all of it. The picks for customers' totals stay together, since one
     /// that came apart would pass for another replica's.
     fn split(&mut self) -> Option<Self> {
-        let Self::Evidence(Evidence::Crossings { rules_version, crossings }) = self else { return None };
+        let Self::Evidence(Evidence::Crossings { rules_version, crossings, calm_ms }) = self else {
+            return None;
+        };
         let others = crossings.partition_point(|it| it.level != Level::Customer);
         let at = Some(crossings.len().saturating_sub(SLICE).min(others)).filter(|at| *at > 0)?;
         let crossings = crossings.split_off(at);
-        Some(Self::Evidence(Evidence::Crossings { rules_version: *rules_version, crossings }))
+        Some(Self::Evidence(Evidence::Crossings {
+            rules_version: *rules_version,
+            crossings,
+            calm_ms: *calm_ms,
+        }))
     }
 }
 
@@ -163,7 +170,7 @@ mod tests {
             fingerprint: None,
         };
         let crossings = detected_at.into_iter().map(crossing).collect();
-        Work::Evidence(Evidence::Crossings { rules_version: 0, crossings })
+        Work::Evidence(Evidence::Crossings { rules_version: 0, crossings, calm_ms: 0 })
     }
 
     fn newest(work: Work) -> Option<Time> {

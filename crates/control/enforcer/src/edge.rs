@@ -6,6 +6,7 @@
 
 mod bgp;
 mod nftables;
+mod queue;
 #[cfg(test)]
 mod specimens;
 
@@ -22,6 +23,7 @@ use floodwall_wire::edge::Part;
 use ipnet::IpNet;
 use tokio::sync::{mpsc, watch};
 
+use self::queue::Queue;
 use crate::Handle;
 use crate::installed::Shortfall;
 use crate::wanted::{Authority, Budget, Filters, Order};
@@ -84,6 +86,11 @@ trait Edge {
     /// How many routes the filters call for, and how many they may take, if the edge counts routes.
     fn routes(&self) -> Option<(usize, usize)> {
         None
+    }
+
+    /// How many updates it has sent its routers since this was last asked.
+    fn take_sent(&mut self) -> usize {
+        0
     }
 
     /// The destinations of the routes that divert.
@@ -158,6 +165,8 @@ fn possible(
 pub(crate) struct Keeper {
     /// Emptied before each round, so it holds no more than comes within `PATIENCE`.
     orders: mpsc::UnboundedReceiver<Order>,
+    /// Set if the edge has had a stated pace.
+    queue: Option<Queue>,
     handle: Handle,
     settings: Settings,
     /// Marked whenever the edge has carried out an order, or failed to.
@@ -223,6 +232,7 @@ impl Keeper {
         let settings = handle.installed().binding.settings.clone();
         Self {
             orders,
+            queue: None,
             handle,
             settings,
             done,
@@ -241,6 +251,12 @@ impl Keeper {
 
     pub(crate) async fn run(mut self) -> Infallible {
         loop {
+            if let Some(queue) = &mut self.queue {
+                queue.handle_settings(self.settings.clone());
+            } else if self.settings.routes_per_second().is_some() {
+                let held = self.filters.clone().into_iter().chain(self.beyond.clone()).collect();
+                self.queue = Some(Queue::new(self.settings.clone(), held));
+            }
             match self.settings.clone() {
                 Settings::Simulated { .. } => return self.simulate().await,
                 Settings::Nftables {} => self.keep(nftables::Nftables::default()).await,
@@ -257,7 +273,7 @@ impl Keeper {
     }
 
     async fn simulate(mut self) -> Infallible {
-        while let Some(order) = self.orders.recv().await {
+        while let Some(order) = self.next_order(true).await {
             let (version, is_current) = (order.version, order.authority == Authority::Current);
             self.handle_order(order);
             let (changed, now) = (std::mem::take(&mut self.changed), self.handle.clock.now());
@@ -281,11 +297,16 @@ impl Keeper {
             tokio::select! {
                 biased;
                 _ = ticker.tick() => self.is_reading_due = true,
-                Some(order) = self.orders.recv() => self.handle_order(order),
+                Some(order) = self.next_order(true) => self.handle_order(order),
                 () = async {}, if is_known && (self.has_news || self.is_reading_due) => {}
             }
             self.take_orders();
+            let began = self.handle.clock.instant();
             let result = tokio::time::timeout(PATIENCE, self.reconcile(&mut edge, is_known)).await;
+            if let Some(queue) = &mut self.queue {
+                let free = edge.routes().map(|(needed, allowed)| allowed.saturating_sub(needed));
+                queue.handle_round(self.handle.clock.instant() - began, edge.take_sent(), free);
+            }
             let error = result.unwrap_or(Err(EdgeError::Timeout)).err();
             let failure = error.as_ref().map(EdgeError::to_string);
             is_known = failure.is_none();
@@ -329,9 +350,10 @@ impl Keeper {
     /// Returns whether the reading was finished. That of a full edge is slow, and the next block should not wait for it.
     async fn read(&mut self, edge: &mut impl Edge, is_known: bool) -> Result<bool, EdgeError> {
         let began = self.handle.clock.instant();
+        let may_yield = is_known && began - self.read_at < READ_WITHIN;
         tokio::select! {
             biased;
-            Some(order) = self.orders.recv(), if is_known && began - self.read_at < READ_WITHIN => {
+            Some(order) = self.next_order(false), if may_yield => {
                 self.handle_order(order);
                 return Ok(false);
             }
@@ -387,21 +409,52 @@ impl Keeper {
         lacks.extend(void.map(|filter| (filter.target, Lack { why: why.into(), carried: None })));
         let part =
             |it: &Filter| Part { target: it.target, classes: it.touched(), except: policy::untouched(it) };
-        let short = edge.routes().filter(|(needed, allowed)| needed > allowed);
         installed.handle_shortfall(lacks.first_key_value().map(|(first, Lack { why, .. })| Shortfall {
             targets: lacks.keys().copied().collect(),
             parts: lacks.values().filter_map(|lack| lack.carried.as_deref().map(part)).collect(),
             trouble: format!("lacks {first} (1 of {}): {why}", lacks.len()),
-            room_for: short.map(|(needed, allowed)| (order.rules * allowed / needed) as u32),
         }));
+        let spare = policy::spare_places(order.budget.ordinary);
+        let calm = edge.routes().map(|(needed, allowed)| (needed, allowed.saturating_sub(spare)));
+        let short = calm.filter(|(needed, calm)| needed > calm);
+        installed.handle_room(short.map(|(needed, calm)| (order.rules * calm / needed) as u32));
         installed.routes = edge.routes().map_or(0, |(needed, _)| needed);
         installed.free_routes = edge.routes().map(|(needed, allowed)| allowed.saturating_sub(needed) as u32);
     }
 
-    fn take_orders(&mut self) {
-        while let Ok(order) = self.orders.try_recv() {
-            self.handle_order(order);
+    /// The next order, or with `takes_turns` also the next changes that have waited in the queue. Cancelling it loses nothing.
+    async fn next_order(&mut self, takes_turns: bool) -> Option<Order> {
+        let Some(queue) = &mut self.queue else { return self.orders.recv().await };
+        let clock = &self.handle.clock;
+        loop {
+            let due = queue.due().filter(|_| takes_turns);
+            tokio::select! {
+                biased;
+                order = self.orders.recv() => queue.handle_order(order?, clock.instant()),
+                () = clock.sleep_until(due.unwrap_or_default()), if due.is_some() => {}
+            }
+            while let Ok(order) = self.orders.try_recv() {
+                queue.handle_order(order, clock.instant());
+            }
+            if let Some(order) = queue.poll(clock.instant()) {
+                return Some(order);
+            }
         }
+    }
+
+    fn take_orders(&mut self) {
+        let now = self.handle.clock.instant();
+        while let Ok(order) = self.orders.try_recv() {
+            match &mut self.queue {
+                Some(queue) => queue.handle_order(order, now),
+                None => self.handle_order(order),
+            }
+        }
+        self.queue
+            .as_mut()
+            .and_then(|queue| queue.poll(now))
+            .into_iter()
+            .for_each(|it| self.handle_order(it));
     }
 
     fn handle_order(&mut self, mut order: Order) {

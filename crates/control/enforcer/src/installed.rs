@@ -44,8 +44,6 @@ pub(crate) struct Shortfall {
     pub(crate) targets: BTreeSet<IpNet>,
     pub(crate) parts: Vec<floodwall_wire::edge::Part>,
     pub(crate) trouble: String,
-    /// How many rules it has room for, if fewer would help.
-    pub(crate) room_for: Option<u32>,
 }
 
 #[derive(Debug, Default)]
@@ -70,6 +68,8 @@ pub(crate) struct Installed {
     /// What else is amiss there.
     pub(crate) warning: Option<String>,
     pub(crate) shortfall: Option<Shortfall>,
+    /// How many rules would leave it enough routes free, if that is fewer than it has.
+    pub(crate) room_for: Option<u32>,
     is_shortfall_new: bool,
     /// The edge has answered since the enforcer started, so it may have been given filters.
     pub(crate) has_answered: bool,
@@ -154,6 +154,10 @@ impl Installed {
     pub(crate) fn handle_shortfall(&mut self, shortfall: Option<Shortfall>) {
         self.is_shortfall_new |= shortfall != self.shortfall;
         self.shortfall = shortfall;
+    }
+
+    pub(crate) fn handle_room(&mut self, room_for: Option<u32>) {
+        self.is_shortfall_new |= std::mem::replace(&mut self.room_for, room_for) != room_for;
     }
 
     pub(crate) fn insert(&mut self, filter: Arc<Filter>, installed_at: Time) {
@@ -290,7 +294,6 @@ impl Installed {
         });
         let drops = ended.map(|second| self.drops(second, instant, wanted, edges));
         self.is_shortfall_new = false;
-        let room_for = self.shortfall.as_ref().and_then(|shortfall| shortfall.room_for);
         let lacks = if self.is_unknown() || self.versions.is_empty() {
             Lacks::All
         } else {
@@ -302,7 +305,8 @@ impl Installed {
             free_routes: self.free_routes,
             coarse: self.coarse.clone(),
             drops,
-            room_for,
+            room_for: self.room_for,
+            routes_per_second: self.binding.settings.routes_per_second(),
             parts: self
                 .shortfall
                 .iter()

@@ -35,6 +35,8 @@ pub(crate) struct Awaiting {
     #[serde(skip)]
     pub(crate) since: Instant,
     pub(crate) is_large: bool,
+    #[serde(skip)]
+    pub(crate) is_cover: bool,
     /// Each with what it is the proof for.
     warrants: Vec<(Matching, Bytes)>,
     /// When its newest proof arrived.
@@ -45,12 +47,12 @@ pub(crate) struct Awaiting {
 
 impl Awaiting {
     pub(crate) fn new(
-        ProvisionalFilter { filter, warrant, is_large, arrived_at, .. }: ProvisionalFilter,
+        ProvisionalFilter { filter, warrant, is_large, is_cover, arrived_at, .. }: ProvisionalFilter,
         judged: u64,
         now: Instant,
     ) -> Self {
         let warrants = warrant.map(|warrant| (filter.matching(), warrant)).into_iter().collect();
-        Self { filter, judged, since: now, is_large, warrants, arrived_at, is_orphan: false }
+        Self { filter, judged, since: now, is_large, is_cover, warrants, arrived_at, is_orphan: false }
     }
 
     fn is_overdue(&self, now: Instant) -> bool {

@@ -39,13 +39,17 @@ pub(crate) struct Budget {
 }
 
 /// Whether a wider filter stops these classes of traffic to a target inside it.
-fn covers(wider: &Filter, target: IpNet, classes: ClassSet) -> bool {
+pub(crate) fn covers(wider: &Filter, target: IpNet, classes: ClassSet) -> bool {
     classes.without(wider.whole()).is_empty() && !policy::is_spared(&wider.except, target)
 }
 
 fn narrowest_cover(filter: &Filter, among: &ByTarget<Arc<Filter>>) -> Option<IpNet> {
     std::iter::successors(filter.target.supernet(), IpNet::supernet)
         .find(|net| among.get(net).is_some_and(|cover| covers(cover, filter.target, filter.touched())))
+}
+
+fn is_needless(filter: &Filter, committed: &ByTarget<Arc<Filter>>) -> bool {
+    narrowest_cover(filter, committed).is_some_and(|it| committed[&it].action == filter.action)
 }
 
 /// How what an edge should hold has changed since the last order.
@@ -62,6 +66,8 @@ pub(crate) struct Order {
     pub(crate) budget: Budget,
     /// More targets that may take the last tenth of the budget.
     pub(crate) large: Vec<IpNet>,
+    /// The targets whose changes are for one new flood each.
+    pub(crate) urgent: Vec<IpNet>,
     /// How many filters there are now, whether or not this kind of edge holds them.
     pub(crate) rules: usize,
 }
@@ -94,6 +100,7 @@ pub(crate) struct Wanted {
     refused: BTreeMap<IpNet, Forbidden>,
     changes: Vec<(IpNet, Option<Arc<Filter>>)>,
     large: Vec<IpNet>,
+    urgent: Vec<IpNet>,
     changed: bool,
 }
 
@@ -120,6 +127,7 @@ impl Wanted {
             changes: Vec::new(),
             refused: BTreeMap::new(),
             large: Vec::new(),
+            urgent: Vec::new(),
             changed: false,
         };
         wanted.follow_members(plan);
@@ -213,13 +221,9 @@ impl Wanted {
         } = new;
         let has_lost_its_rule =
             || *needs_rule && self.committed.get(target).is_none_or(|rule| rule.rule_id != filter.rule_id);
-        let is_needless = || {
-            narrowest_cover(filter, &self.committed)
-                .is_some_and(|it| self.committed[&it].action == filter.action)
-        };
         self.vetoes.forbids(*target, judged, *arrived_at)
             || (plan < self.plan && self.guard.grounds(*target) != *grounds)
-            || (Some(judged) < self.version && (has_lost_its_rule() || is_needless()))
+            || (Some(judged) < self.version && (has_lost_its_rule() || is_needless(filter, &self.committed)))
     }
 
     /// The edge is short of routes, so the provisional filters inside covers leave theirs to those.
@@ -253,6 +257,7 @@ impl Wanted {
                 all: policy::places(&self.guard.policy, true),
             },
             large: std::mem::take(&mut self.large),
+            urgent: std::mem::take(&mut self.urgent),
             rules: self.filters.len(),
         })
     }
@@ -352,6 +357,7 @@ impl Wanted {
             vetoes.by_target.iter().filter(|(target, veto)| self.provisional.handle_veto(**target, veto));
         touched.extend(vetoed.map(|(target, _)| *target));
         self.vetoes.apply(vetoes);
+        let mut has_cover = false;
         for filter in put {
             let target = filter.target;
             let held = self.filters.get(&target).filter(|held| ***held == filter).cloned();
@@ -361,7 +367,7 @@ impl Wanted {
                 .get_mut(&target)
                 .is_some_and(|it| it.is_met_by(&filter, version) && !it.outlasts(&filter))
             {
-                self.provisional.by_target.remove(&target);
+                has_cover |= self.provisional.by_target.remove(&target).is_some_and(|it| it.is_cover);
             }
             // Most commits only confirm what the edge has.
             touched.extend(
@@ -370,10 +376,22 @@ impl Wanted {
             self.committed.insert(target, held.unwrap_or_else(|| Arc::new(filter)));
         }
         touched.into_iter().for_each(|target| self.refresh(target));
+        if has_cover {
+            self.drop_covered();
+        }
+    }
+
+    /// No commit will follow a provisional filter whose flood a cover has taken on, and its place may be needed.
+    fn drop_covered(&mut self) {
+        let is_covered = |target: &IpNet, it: &mut Awaiting| {
+            !self.committed.contains_key(target) && is_needless(&it.filter, &self.committed)
+        };
+        let covered = Vec::from_iter(self.provisional.by_target.extract_if(is_covered).map(|(it, _)| it));
+        covered.into_iter().for_each(|target| self.refresh(target));
     }
 
     fn offer(&mut self, mut new: Awaiting) {
-        let target = new.filter.target;
+        let (target, is_cover) = (new.filter.target, new.is_cover);
         if let Some(id) = self.vetoes.next_id(target, new.judged) {
             new.filter.rule_id = id.clone();
         }
@@ -389,6 +407,7 @@ impl Wanted {
                 self.filters.get(&target).is_some_and(|held| held.answer().holds(&new.filter.matching()));
             self.provisional.insert(new, committed);
             if !is_held {
+                self.urgent.extend((!is_cover).then_some(target));
                 self.refresh(target);
             }
         }
@@ -398,6 +417,9 @@ impl Wanted {
     fn keep_budget(&mut self) {
         let (ordinary, budget) =
             (policy::places(&self.guard.policy, false), policy::places(&self.guard.policy, true));
+        if self.filters.len() > policy::calm_places(&self.guard.policy) {
+            self.drop_covered();
+        }
         if self.filters.len() > ordinary {
             let large = self.provisional.by_target.values().filter(|awaiting| awaiting.is_large).count();
             self.make_room(ordinary + large, false);

@@ -85,7 +85,7 @@ fn context<'a>(ledger: &'a Ledger, plans: &'a Plans, now: Time, instant: Instant
 /// Judges the crossings as a leader would, and commits what it decides.
 fn answer(ledger: &mut Ledger, plans: &Plans, crossings: Vec<Crossing>) {
     let (mut decider, evidence) =
-        (Decider::default(), Evidence::Crossings { rules_version: u64::MAX, crossings });
+        (Decider::default(), Evidence::Crossings { rules_version: u64::MAX, crossings, calm_ms: 0 });
     decider.handle_evidence(evidence, context(ledger, plans, START, Instant(0)));
     for command in decider.poll_commands(context(ledger, plans, START, Instant(0))) {
         ledger.apply(&command, START, plans.newest()).expect("decisions are never refused");

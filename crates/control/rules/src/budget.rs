@@ -1,7 +1,7 @@
 //! Sharing out the rule budget.
 //!
-//! The last tenth of the budget is kept for large floods. When the rest is short, neighbouring automatic rules and
-//! floods of one row are replaced by a cover: the narrowest prefix that holds them. Among targets sorted by address,
+//! The last tenth of the budget is kept for large floods. Before the rest is short, while a twentieth of it is still free for
+//! new rows' floods, neighbouring automatic rules and floods of one row are replaced by a cover: the narrowest prefix that holds them. Among targets sorted by address,
 //! each adjacent pair's cover saves one place, and any cover inside it is smaller. So taking the smallest covers first
 //! answers any number of floods in one sort. A cover grows past a subnet only when no subnet has two targets left, and
 //! never past its row or the widest rule allowed.
@@ -11,16 +11,16 @@
 //! routes for every piece that is left around what it spares, so it is made only if the pieces that it adds have room.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use floodwall_model::{ClassSet, Mitigation, Plan, RuleId, Time, subnet_of};
+use floodwall_model::{ClassSet, Mitigation, Plan, RuleId, Time};
 use ipnet::IpNet;
 use itertools::Itertools;
 
 use crate::flood::{Flood, LARGE};
 pub(crate) use crate::policy::places;
 use crate::policy::{self, Permit};
-use crate::prefix::enclosing;
+use crate::prefix::{enclosing, size};
 use crate::rule::add_crossed;
 use crate::{Command, Context, Decider, Decision, Floods, Ledger, Rule, quiet};
 
@@ -111,12 +111,14 @@ pub(crate) fn start(flood: &Flood, Context { ledger, plan, now, .. }: Context<'_
 
 /// Finds places for as many `floods` as covers allow, and brings the rules within a budget that has been lowered.
 /// `widenings` are committed just before, so covers match what they add. No cover is made that would take more than
-/// `free_routes` beyond those of the rules that it replaces.
-pub(crate) fn allot(
-    floods: &[&Flood],
+/// `free_routes` beyond those of the rules that it replaces, but for a [storm's](crate::storm) `zones`. Each of those comes with
+/// one of its floods.
+pub(crate) fn allot<'a>(
+    floods: &[&'a Flood],
+    zones: Vec<(Permit<'a>, IpNet)>,
     widenings: &[Decision],
     free_routes: Option<u32>,
-    context: Context<'_>,
+    context: Context<'a>,
 ) -> Allotment {
     let (ledger, budget) = (context.ledger, places(&context.plan.policy, true));
     let ordinary = ledger.rules().len().clamp(places(&context.plan.policy, false), budget);
@@ -125,7 +127,8 @@ pub(crate) fn allot(
         !ledger.is_paused()
             && free_routes.is_none_or(|free| added_routes(cover, inside, context.plan) <= free as usize)
     };
-    let mut groups = group(floods, budget.min(ordinary + large), is_wanted, |_| false, context);
+    let calm = budget.min(ordinary + large) - policy::spare_places(places(&context.plan.policy, false));
+    let mut groups = group(floods, zones, calm, is_wanted, |_| false, context);
     groups.sort_by_cached_key(|group| Reverse(group.rank()));
 
     let (widened, mut allotment) = (widenings.iter().filter_map(widening).collect(), Allotment::default());
@@ -176,7 +179,7 @@ pub(crate) fn fit(room_for: usize, others: &mut Vec<Decision>, context: Context<
     // One that is cut into pieces saves nothing that a cover inside each piece does not, unless it has a rule already.
     let saves =
         |cover: &Permit<'_>, _: &[Claim<'_>]| cover.except.is_empty() || ledger.rule(cover.target).is_some();
-    let groups = group(&[], room_for, saves, |rule| awaits_blackhole(rule, context), context);
+    let groups = group(&[], Vec::new(), room_for, saves, |rule| awaits_blackhole(rule, context), context);
     let widenings = Vec::from_iter(others.extract_if(.., |it| widening(it).is_some()));
     let widened = widenings.iter().filter_map(widening).collect();
     widenings.into_iter().chain(groups.iter().filter_map(|group| group.decide(&widened, context))).collect()
@@ -191,8 +194,12 @@ fn added_routes(cover: &Permit<'_>, inside: &[Claim<'_>], plan: &Plan) -> usize 
         inside.iter().all(|claim| !piece.contains(&claim.target()) && !claim.target().contains(*piece))
     };
     let classes = inside.iter().fold(ClassSet::NONE, |all, claim| all | claim.classes());
-    let each = routes(classes.as_matched()) + plan.policy.trusted.len();
-    policy::remainder(cover.target, &cover.except).iter().filter(is_added).count() * each
+    policy::remainder(cover.target, &cover.except).iter().filter(is_added).count()
+        * routes_of_piece(classes, plan)
+}
+
+pub(crate) fn routes_of_piece(classes: ClassSet, plan: &Plan) -> usize {
+    routes(classes.as_matched()) + plan.policy.trusted.len()
 }
 
 /// The fewest FlowSpec routes that match these classes. The signatures with a port share one.
@@ -221,10 +228,11 @@ impl Decider {
     }
 }
 
-/// Puts the automatic rules and `floods` under the smallest covers that leave no more than `places` rules in all. A rule that
-/// `stays_apart` shares none.
+/// Puts the automatic rules and `floods` under the `zones`, and under the smallest covers that then leave no more than `places`
+/// rules in all. A rule that `stays_apart` shares none.
 fn group<'a>(
     floods: &[&'a Flood],
+    zones: Vec<(Permit<'a>, IpNet)>,
     places: usize,
     is_wanted: impl Fn(&Permit<'_>, &[Claim<'_>]) -> bool,
     stays_apart: impl Fn(&Rule) -> bool,
@@ -245,12 +253,23 @@ fn group<'a>(
     };
 
     let has_flood = |_, left: usize| claims[left..=left + 1].iter().any(|claim| claim.flood().is_some());
-    let mut chosen: Vec<_> = covers(ledger, plan, &targets, has_flood, now)
+    let place_of = |member: IpNet| {
+        let key = (plan.customers.covering(member), member);
+        claims.partition_point(|claim| (plan.customers.covering(claim.target()), claim.target()) < key)
+    };
+    let mut chosen =
+        zones.into_iter().map(|(zone, it)| (held_by(zone.target, place_of(it)), zone)).collect_vec();
+    // The pairs that a zone holds, each by its first claim.
+    let zoned = BTreeSet::from_iter(chosen.iter().flat_map(|(held, _)| held.start..held.end - 1));
+    let excess = (ledger.rules().len() + floods.len()).saturating_sub(places + zoned.len());
+    let tight = (excess > 0).then(|| covers(ledger, plan, &targets, has_flood, now)).into_iter().flatten();
+    let tight = tight
+        .filter(|(_, left)| !zoned.contains(left))
         .filter(|(cover, _)| ledger.rule(cover.target).is_none_or(|rule| !needs_own_rule(rule, plan)))
         .map(|(cover, left)| (held_by(cover.target, left), cover))
         .filter(|(held, cover)| is_wanted(cover, &claims[held.clone()]))
-        .take((ledger.rules().len() + floods.len()).saturating_sub(places))
-        .collect();
+        .take(excess);
+    chosen.extend(tight);
     chosen.sort_by_key(|(held, cover)| (held.start, cover.target.prefix_len()));
 
     let (mut groups, mut next) = (Vec::new(), 0);
@@ -267,7 +286,7 @@ fn group<'a>(
 }
 
 /// Whether a rule has a blackhole for the size of its flood. No cover may have one, so the rule stays inside any cover.
-fn needs_own_rule(rule: &Rule, plan: &Plan) -> bool {
+pub(crate) fn needs_own_rule(rule: &Rule, plan: &Plan) -> bool {
     let customers = &plan.customers;
     rule.filter.step() == Mitigation::Blackhole
         && customers
@@ -301,16 +320,19 @@ pub(crate) fn covers<'a, 'l, F: Fn(IpNet, usize) -> bool>(
         pair.iter().all(|member| row(*member) == row(cover)).then_some((cover, left))
     });
     let mut pairs: Vec<_> = pairs.collect();
-    pairs.sort_by_cached_key(|(cover, left)| {
-        // The number of addresses alone would put any IPv4 row ahead of an IPv6 subnet.
-        let subnets = subnet_of(cover.addr()).prefix_len().saturating_sub(cover.prefix_len());
-        (subnets, cover.max_prefix_len() - cover.prefix_len(), !is_preferred(*cover, *left))
-    });
-    pairs.into_iter().filter_map(move |(cover, left)| {
-        let is_free = ledger.rule(cover).is_none_or(|rule| rule.is_automatic())
-            && !ledger.has_suppression_in(cover, now);
-        Some((is_free.then(|| policy::permit(plan, cover))?.ok()?, left))
-    })
+    pairs.sort_by_cached_key(|(cover, left)| (size(*cover), !is_preferred(*cover, *left)));
+    pairs.into_iter().filter_map(move |(cover, left)| Some((permit_cover(cover, ledger, plan, now)?, left)))
+}
+
+pub(crate) fn permit_cover<'a>(
+    cover: IpNet,
+    ledger: &Ledger,
+    plan: &'a Plan,
+    now: Time,
+) -> Option<Permit<'a>> {
+    let is_free =
+        ledger.rule(cover).is_none_or(|rule| rule.is_automatic()) && !ledger.has_suppression_in(cover, now);
+    is_free.then(|| policy::permit(plan, cover))?.ok()
 }
 
 impl Group<'_> {

@@ -35,6 +35,7 @@ pub(crate) struct Edge {
     pub(crate) parts: Vec<floodwall_wire::edge::Part>,
     pub(crate) coarse: Vec<IpNet>,
     free_routes: Option<u32>,
+    routes_per_second: Option<u32>,
     pub(crate) abilities: Option<Abilities>,
     has_overdue_filters: bool,
 }
@@ -47,6 +48,7 @@ impl Edge {
         self.parts.clone_from(&report.parts);
         self.coarse.clone_from(&report.coarse);
         (self.room_for, self.free_routes) = (report.room_for, report.free_routes);
+        self.routes_per_second = report.routes_per_second;
         self.abilities = Some(report.abilities);
         self.has_overdue_filters = report.has_overdue_filters;
         for &(version, at) in &report.installed {
@@ -161,6 +163,12 @@ impl Edges {
     /// How many more routes the fullest edge in reach has for ordinary floods, if any edge counts routes.
     pub(crate) fn free_routes(&self, now: Instant) -> Option<u32> {
         self.by_name.values().filter(|edge| edge.is_reachable(now)).filter_map(|edge| edge.free_routes).min()
+    }
+
+    /// The pace of the slowest edge in reach that states one.
+    pub(crate) fn routes_per_second(&self, now: Instant) -> Option<u32> {
+        let in_reach = self.by_name.values().filter(|edge| edge.is_reachable(now));
+        in_reach.filter_map(|edge| edge.routes_per_second).min()
     }
 
     /// Whether an edge in reach has held a provisional filter for longer than a commit should take.

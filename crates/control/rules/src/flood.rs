@@ -48,6 +48,8 @@ pub(crate) struct Flood {
     pub(crate) provisional_since: Option<Instant>,
     /// The id that its provisional filter has, if that is for a new rule.
     pub(crate) provisional_id: Option<RuleId>,
+    /// Its replicas' sites may have been cut off until then, so a wide filter needs a later assent.
+    pub(crate) assent_from: Instant,
 }
 
 impl Flood {
@@ -64,6 +66,7 @@ impl Flood {
             tried_at: now,
             provisional_since: None,
             provisional_id: None,
+            assent_from: now,
             evidence,
         }
     }
@@ -71,6 +74,11 @@ impl Flood {
     /// Has it rank with the whole that it is a part of, which is so many times the limit.
     pub(crate) fn within(self, whole: f64) -> Self {
         Self { load: self.load.max(whole), ..self }
+    }
+
+    /// Its replica had lost no collector for this long.
+    pub(crate) fn after_calm(self, calm: Duration) -> Self {
+        Self { assent_from: Instant(self.assent_from.0 - calm.as_micros() as i64), ..self }
     }
 
     /// A flood whose filter an edge already has.
@@ -120,6 +128,7 @@ impl Flood {
         };
         ProvisionalFilter {
             grounds: policy::grounds(plan, filter.target),
+            is_cover: filter.target != self.target(),
             filter,
             arrived_at: self.arrived_at,
             needs_rule,
@@ -153,6 +162,7 @@ impl Flood {
         }
         let has_rival = self.take_rival(later);
         self.arrived_at = self.arrived_at.max(later.arrived_at);
+        self.assent_from = self.assent_from.max(later.assent_from);
         (self.load, self.seen_at) = (self.load.max(later.load), self.seen_at.max(later.seen_at));
         self.provisional_since = self.provisional_since.or(later.provisional_since);
         self.provisional_id = self.provisional_id.take().or_else(|| later.provisional_id.clone());

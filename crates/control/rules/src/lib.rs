@@ -31,6 +31,7 @@ mod rule;
 mod sight;
 mod sightings;
 mod spans;
+mod storm;
 mod verdict;
 mod view;
 mod warnings;

@@ -130,7 +130,7 @@ impl Decider {
             return;
         }
         let (ledger, target, limit) = (context.ledger, warrant.evidence.target, warrant.evidence.limit.limit);
-        let is_widening = ledger.rule(warrant.target).is_some();
+        let (filtered, is_widening) = (warrant.target, ledger.rule(warrant.target).is_some());
         let is_vouched_for = is_fresh(warrant.sealed_at, context.now);
         let mut flood = Flood::adopted(warrant, context);
         let ruled =
@@ -144,11 +144,14 @@ impl Decider {
         if !flood.is_alive(context)
             && (is_blind
                 || is_widening
-                || limit.load(self.edges.dropped_ahead(target, context.instant)) > 1.0)
+                || limit.load(self.edges.dropped_ahead(filtered, context.instant)) > 1.0)
         {
             flood.seen_at = context.instant;
         }
         if judge(&flood, context).blocks() && !is_crowded_out(&flood, context) {
+            if filtered != target && !is_widening {
+                self.pending.storm.adopt(filtered, context);
+            }
             let matched = ledger.answering(target).map(|rule| rule.matched().classes);
             self.pending.handle_flood(flood, matched.unwrap_or_default(), context);
         }

@@ -16,11 +16,13 @@ use ipnet::IpNet;
 use itertools::Itertools;
 
 use crate::budget::{self, Allotment};
+use crate::edges::Edges;
 use crate::flood::Flood;
+use crate::storm::{Need, Storm};
 use crate::verdict::{Verdict, judge, judge_beside};
 use crate::{Context, Decision, Floods, Rule, Unblocked, policy};
 
-/// An assent is good for the floods on single hosts that are proved up to this long after it was asked for.
+/// An assent is good for the floods that are proved up to this long after it was asked for.
 pub const ASSENT_HOLDS: Duration = Duration::from_millis(500);
 /// While a flood waits, a new crossing this much later sends its filter again, for an edge that had no room for it.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
@@ -57,6 +59,7 @@ impl Unsent {
 #[derive(Debug, Default)]
 pub(crate) struct Pending {
     floods: BTreeMap<IpNet, Flood>,
+    pub(crate) storm: Storm,
     /// The floods whose filters the edges may lack, and since when.
     unsent: BTreeMap<IpNet, Unsent>,
     /// When the latest assent was asked for.
@@ -99,6 +102,9 @@ impl Pending {
         }
         let is_news = match self.floods.entry(target) {
             Entry::Vacant(place) => {
+                if matches!(verdict, Verdict::Start(_)) {
+                    self.storm.handle_flood(&new, context);
+                }
                 place.insert(new);
                 true
             }
@@ -151,12 +157,28 @@ impl Pending {
         }
     }
 
-    /// A site that has just been cut off sees too little of each host, and may prove a flood on their subnet. So only a
-    /// host's filter goes on an assent from before its proof.
+    /// Has the floods in a storm's new zones share their covers.
+    pub(crate) fn follow_storm(&mut self, edges: &Edges, context: Context<'_>) {
+        for zone in self.storm.poll_zones(edges, context) {
+            for target in Vec::from_iter(inside(&self.floods, zone).map(Flood::target)) {
+                self.has_news = true;
+                self.queue(target, context.instant);
+            }
+        }
+    }
+
+    pub(crate) fn forget_storm(&mut self, now: Instant) {
+        self.storm.forget(|zone| inside(&self.floods, zone).any(|it| it.provisional_since.is_some()), now);
+    }
+
+    /// A site that has just been cut off sees too little of each host, and may prove a flood on their subnet. So a wide
+    /// filter needs an assent from after its replicas last lost a collector.
     fn queue(&mut self, target: IpNet, since: Instant) {
-        let holds =
-            if target.prefix_len() == target.max_prefix_len() { ASSENT_HOLDS } else { Duration::ZERO };
-        if self.assented.is_some_and(|asked_at| since <= asked_at + holds) {
+        let is_uncut = |asked_at| {
+            target.prefix_len() == target.max_prefix_len()
+                || self.floods.get(&target).map_or(since, |it| since.min(it.assent_from)) <= asked_at
+        };
+        if self.assented.is_some_and(|asked_at| since <= asked_at + ASSENT_HOLDS && is_uncut(asked_at)) {
             self.unsent.entry(target).or_insert(Unsent::new(since));
             self.compare_with_leader(target);
         } else {
@@ -181,7 +203,8 @@ impl Pending {
     pub(crate) fn handle_sent_by_leader(&mut self, filters: Vec<(IpNet, Matching)>, now: Instant) {
         for (target, matching) in filters {
             self.sent_by_leader.insert(target, (matching, now));
-            self.compare_with_leader(target);
+            let floods = Vec::from_iter(inside(&self.floods, target).map(Flood::target));
+            floods.into_iter().for_each(|it| self.compare_with_leader(it));
         }
     }
 
@@ -189,7 +212,9 @@ impl Pending {
         if let Some((unsent, flood)) = self.unsent.get_mut(&target).zip(self.floods.get_mut(&target)) {
             let sent =
                 self.sent_by_leader.get(&target).map(|(sent, _)| sent).filter(|it| !flood.gets_past(it));
-            unsent.is_sent_by_leader = sent.is_some();
+            let is_covered =
+                |zone| self.sent_by_leader.get(&zone).is_some_and(|(sent, _)| sent.holds(&flood.matching));
+            unsent.is_sent_by_leader = sent.is_some() || self.storm.around(target).any(is_covered);
             // Should this controller have to commit the flood, the edges then keep the fingerprint that they have.
             if let Some(sent) =
                 sent.filter(|sent| sent.fingerprint.is_some() && flood.matching.fingerprint.is_some())
@@ -222,6 +247,7 @@ impl Pending {
 
     /// Has every provisional filter sent again that was last sent at least this long ago.
     pub(crate) fn resend(&mut self, age: Duration, now: Instant) {
+        self.storm.resend(age, now);
         let due =
             self.floods.values().filter(|it| it.provisional_since.is_some() && now - it.tried_at >= age);
         Vec::from_iter(due.map(Flood::target)).into_iter().for_each(|target| self.queue(target, now));
@@ -231,15 +257,14 @@ impl Pending {
     pub(crate) fn disown(&mut self) {
         self.floods.values_mut().for_each(|flood| flood.provisional_since = None);
         self.places.clear();
+        self.storm.disown();
     }
 
     /// Drops the floods that the ledger answers, and those whose evidence is too old.
     pub(crate) fn sweep(&mut self, touched: &[IpNet], context: Context<'_>) {
         let ledger = context.ledger;
-        let inside = |range: IpNet| {
-            self.floods.range(range..).map(|(it, _)| *it).take_while(move |it| range.contains(it))
-        };
-        let mut due = Vec::from_iter(touched.iter().copied().flat_map(inside));
+        let mut due =
+            Vec::from_iter(touched.iter().flat_map(|it| inside(&self.floods, *it)).map(Flood::target));
         due.extend(in_turn(&self.floods, &mut self.swept, SWEPT_AT_ONCE).into_iter().map(Flood::target));
         due.into_iter().for_each(|target| self.judge_again(target, context));
         for (target, _) in self.doubted.extract_if(.., |_, flood| flood.rules_version <= ledger.version()) {
@@ -260,6 +285,11 @@ impl Pending {
                 self.has_unannounced |= is_unsent && context.ledger.answering(target).is_some();
             }
             Verdict::Start(_) if is_crowded_out(flood, context) => {}
+            Verdict::Start(_)
+                if flood.provisional_id.is_none() && self.storm.around(target).next().is_some() =>
+            {
+                return;
+            }
             Verdict::Start(_) => return self.places.extend(flood.provisional_since.map(|_| target)),
             Verdict::Widen(_) => return,
             Verdict::Alert(_) => return flood.provisional_since = None,
@@ -282,19 +312,22 @@ impl Pending {
         self.unsent.values().map(since).min().or((!self.unconfirmed.is_empty()).then_some(now))
     }
 
-    /// If not all can be sent, large floods go first, and then those that have had no filter. Among them the rows with
-    /// the fewest go first, so that one customer's storm does not delay another's flood, and then the newest, since
-    /// the older ones' commit is nearer.
+    /// If not all can be sent, large floods go first, and then those that have had no filter. Among them rows take
+    /// turns, those with the fewest first, so that one customer's storm does not delay another's flood. Then the newest go
+    /// first, since the older ones' commit is nearer.
     fn unsent_in_turn(&self, most: usize, plan: &Plan) -> Vec<IpNet> {
         if self.unsent.len() <= most {
             return self.unsent.keys().copied().collect();
         }
         let rows: Vec<_> = self.unsent.keys().map(|target| plan.customers.covering(*target)).collect();
-        let in_row = rows.iter().counts();
-        let turns = self.unsent.iter().zip(&rows).map(|((target, unsent), row)| {
+        let (in_row, mut ahead) = (rows.iter().counts(), BTreeMap::new());
+        let newest_first =
+            self.unsent.iter().zip(&rows).sorted_by_key(|((_, unsent), _)| Reverse(unsent.since));
+        let turns = newest_first.map(|((target, unsent), row)| {
             let kind =
                 self.floods.get(target).map(|flood| (!flood.is_large(), flood.provisional_since.is_some()));
-            (kind, in_row[row], Reverse(unsent.since), *target)
+            let turn = *ahead.entry((kind, row)).and_modify(|it| *it += 1).or_insert(0);
+            (kind, turn, in_row[row], Reverse(unsent.since), *target)
         });
         turns.sorted_unstable().map(|(.., target)| target).collect()
     }
@@ -308,6 +341,7 @@ impl Pending {
         let unqueued = self.unconfirmed.iter().filter(|target| !self.unsent.contains_key(target)).take(most);
         let turns =
             Vec::from_iter(self.unsent_in_turn(most, context.plan).into_iter().chain(unqueued.copied()));
+        let mut covers = self.storm.places(context);
         for target in turns {
             if message.filters.len() >= most {
                 break;
@@ -322,18 +356,34 @@ impl Pending {
             flood.tried_at = instant;
             let is_first = flood.provisional_since.is_none();
             let verdict = judge(flood, context);
-            let needs_rule = matches!(verdict, Verdict::Widen(_));
-            let filter = match verdict {
-                Verdict::Nothing | Verdict::Alert(_) => continue,
-                Verdict::Widen(rule) => {
+            let mut needs_rule = matches!(verdict, Verdict::Widen(_));
+            let taken = self.places.len() + covers;
+            let need =
+                matches!(verdict, Verdict::Start(_)).then(|| self.storm.need(flood, context)).flatten();
+            let filter = match (verdict, need) {
+                (Verdict::Nothing | Verdict::Alert(_), _) => continue,
+                (_, Some(Need::Nothing)) => {
+                    flood.provisional_since.get_or_insert(instant);
+                    continue;
+                }
+                (_, Some(Need::Cover { filter, is_new })) if !is_new || is_calm(flood, taken, context) => {
+                    self.storm.handle_sent(&filter, context);
+                    (covers, needs_rule) =
+                        (covers + usize::from(is_new), ledger.rule(filter.target).is_some());
+                    *filter
+                }
+                (Verdict::Widen(rule), _) => {
                     let mut filter = rule.filter.clone();
                     filter.widen(&flood.matching);
                     filter
                 }
-                Verdict::Start(permit) => {
+                (Verdict::Start(permit), _) => {
                     // Of the many floods that wait for a place, each controller would choose another.
                     let is_queued = !flood.is_large() && ledger.has_alert(target, Unblocked::Budget);
-                    if is_first && (is_queued || !has_room(flood, self.places.len(), context)) {
+                    let has_place = is_calm(flood, taken, context)
+                        || (has_room(flood, taken, context)
+                            && !has_any(permit.row.prefix, &self.places, context));
+                    if is_first && (is_queued || !has_place) {
                         continue;
                     }
                     self.places.insert(target);
@@ -366,14 +416,17 @@ impl Pending {
         }
         // Only sharing out a short budget needs all the floods at once.
         let all_fit =
-            context.ledger.rules().len() + self.floods.len() <= budget::places(&context.plan.policy, false);
+            context.ledger.rules().len() + self.floods.len() <= policy::calm_places(&context.plan.policy);
         let mut is_whole = !all_fit || self.floods.len() <= DECISIONS_AT_ONCE;
         let floods =
             in_turn(&self.floods, &mut self.decided, if is_whole { usize::MAX } else { DECISIONS_AT_ONCE });
         let (mut decisions, starts, alerts) = sort(floods.into_iter(), context);
         let starts = within_room(starts, context);
         let mut allotment = Allotment::default();
-        if starts.iter().all(|flood| has_room(flood, starts.len() - 1, context)) {
+        let zones =
+            starts.iter().filter_map(|flood| Some((self.storm.cover_for(flood, context)?, flood.target())));
+        let zones = zones.unique_by(|(zone, _)| zone.target).collect_vec();
+        if zones.is_empty() && starts.iter().all(|flood| is_calm(flood, starts.len() - 1, context)) {
             decisions.extend(starts.iter().filter_map(|flood| budget::start(flood, context)));
         } else if context.instant < self.share_at {
             (self.has_news, is_whole) = (true, false);
@@ -381,7 +434,7 @@ impl Pending {
             let pause =
                 Duration::from_millis(((context.ledger.rules().len() + starts.len()) / SHARED_PER_MS) as u64);
             self.share_at = context.instant + pause.min(LONGEST_PAUSE);
-            allotment = budget::allot(&starts, &decisions, free_routes, context);
+            allotment = budget::allot(&starts, zones, &decisions, free_routes, context);
         }
         let crowded = std::mem::take(&mut allotment.crowded_out)
             .into_iter()
@@ -405,6 +458,10 @@ impl Pending {
     }
 }
 
+fn inside(floods: &BTreeMap<IpNet, Flood>, range: IpNet) -> impl Iterator<Item = &Flood> {
+    floods.range(range..).take_while(move |(target, _)| range.contains(*target)).map(|(_, flood)| flood)
+}
+
 /// All the floods, or if they are more than `most`, that many from after the `last` that was taken.
 fn in_turn<'a>(floods: &'a BTreeMap<IpNet, Flood>, last: &mut Option<IpNet>, most: usize) -> Vec<&'a Flood> {
     let after = last.filter(|_| floods.len() > most).map_or(Bound::Unbounded, Bound::Excluded);
@@ -424,6 +481,7 @@ fn restated(rule: &Rule, context: Context<'_>) -> ProvisionalFilter {
             filter,
             warrant: None,
             is_large: false,
+            is_cover: false,
             arrived_at: rule.acknowledged_at,
             needs_rule: true,
         },
@@ -445,6 +503,21 @@ pub(crate) fn has_room(flood: &Flood, taken: usize, context: Context<'_>) -> boo
     context.ledger.rules().len() + taken < budget::places(&context.plan.policy, flood.is_large())
 }
 
+/// The same without taking one of the places that are kept for each row's first flood.
+pub(crate) fn is_calm(flood: &Flood, taken: usize, context: Context<'_>) -> bool {
+    match flood.is_large() {
+        true => has_room(flood, taken, context),
+        false => context.ledger.rules().len() + taken < policy::calm_places(&context.plan.policy),
+    }
+}
+
+/// Whether a row has a rule of its own, or one of the `provisional` filters.
+fn has_any(row: IpNet, provisional: &BTreeSet<IpNet>, Context { ledger, plan, .. }: Context<'_>) -> bool {
+    let ruled = ledger.rules_in(row..).map(Rule::target).take_while(|it| row.contains(it));
+    let mut all = ruled.chain(provisional.range(row..).copied().take_while(|it| row.contains(it)));
+    all.any(|it| plan.customers.row_around(it).is_some_and(|own| own.prefix == row))
+}
+
 /// Leaves out the floods that a cover already stops, as far as the others leave no place for them. To share the budget out would
 /// only put them under that cover again, and again after each commit.
 fn within_room<'a>(starts: Vec<&'a Flood>, context: Context<'_>) -> Vec<&'a Flood> {
@@ -453,7 +526,7 @@ fn within_room<'a>(starts: Vec<&'a Flood>, context: Context<'_>) -> Vec<&'a Floo
         cover.is_some() && matches!(judge_beside(flood, cover, context), Verdict::Nothing)
     });
     for flood in stopped.into_iter().sorted_by_key(|flood| flood.is_large()) {
-        starts.extend(has_room(flood, starts.len(), context).then_some(flood));
+        starts.extend(is_calm(flood, starts.len(), context).then_some(flood));
     }
     starts
 }

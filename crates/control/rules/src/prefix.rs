@@ -1,6 +1,13 @@
 //! Arithmetic on prefixes.
 
+use floodwall_model::subnet_of;
 use ipnet::IpNet;
+
+/// Orders covers, the smallest first. The number of addresses alone would put any IPv4 row ahead of an IPv6 subnet.
+pub(crate) fn size(cover: IpNet) -> (u8, u8) {
+    let subnets = subnet_of(cover.addr()).prefix_len().saturating_sub(cover.prefix_len());
+    (subnets, cover.max_prefix_len() - cover.prefix_len())
+}
 
 /// The narrowest prefix that holds two targets, if they are of one address family.
 pub(crate) fn enclosing(left: IpNet, right: IpNet) -> Option<IpNet> {

@@ -45,7 +45,7 @@ impl Decider {
         let (mut allotment, is_whole) = self.pending.decide(may_settle, free_routes, context);
         let is_idle = allotment.decisions.is_empty() && allotment.evicted.is_empty();
         if is_idle && ledger.rules().len() > budget::places(&plan.policy, true) {
-            allotment = budget::allot(&[], &[], None, context);
+            allotment = budget::allot(&[], Vec::new(), &[], None, context);
         }
         let Allotment { decisions: mut list, evicted, .. } = allotment;
         // In a storm there are always new floods, so a full edge's covers go ahead of them. Any decision that this overtakes

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use floodwall_api::traffic::Traffic;
 use floodwall_collector::memory::MemorySocket;
+use floodwall_config::edge::Settings;
 use floodwall_controller::{Files, Handle};
 use floodwall_fakes::World;
 use floodwall_model::{Member, NodeName, Plan, Role, Time};
@@ -48,12 +49,20 @@ struct Process {
     tasks: JoinSet<()>,
 }
 
+/// How the nodes that start from now on are set up.
+#[derive(Clone)]
+pub(crate) struct Machines {
+    pub(crate) edge: Settings,
+    pub(crate) socket_bytes: u32,
+}
+
 pub(crate) struct Cluster {
     pub(crate) world: World,
     pub(crate) log: Log,
     pub(crate) members: Vec<Member>,
     /// Its controllers keep the record of attacks.
     pub(crate) keeps_records: bool,
+    pub(crate) machines: Machines,
     files: Files,
     running: BTreeMap<NodeName, Process>,
 }
@@ -63,7 +72,8 @@ impl Cluster {
     pub(crate) fn new(world: World, plan: &Plan) -> Self {
         let files = Files::from(plan.clone());
         let (log, members, running) = Default::default();
-        let mut cluster = Self { world, log, members, keeps_records: false, files, running };
+        let machines = Machines { edge: Settings::default(), socket_bytes: SOCKET_BYTES };
+        let mut cluster = Self { world, log, members, keeps_records: false, machines, files, running };
         plan.members.iter().for_each(|member| cluster.add(member.clone()));
         cluster
     }
@@ -102,7 +112,8 @@ impl Cluster {
             exited_at,
             tasks,
         };
-        let role = serve(env, self.files.clone(), self.keeps_records, process.port.clone());
+        let role =
+            serve(env, self.files.clone(), self.machines.clone(), self.keeps_records, process.port.clone());
         let (world, log, exited_at) = (self.world.clone(), self.log.clone(), process.exited_at.clone());
         let node = name.clone();
         let supervised = async move {
@@ -209,10 +220,16 @@ impl Cluster {
     }
 }
 
-async fn serve(env: Env, files: Files, keeps_records: bool, port: Arc<OnceLock<Port>>) -> Result<(), String> {
+async fn serve(
+    env: Env,
+    files: Files,
+    machines: Machines,
+    keeps_records: bool,
+    port: Arc<OnceLock<Port>>,
+) -> Result<(), String> {
     match env.me.role {
         Role::Collector => {
-            let socket = MemorySocket::new(env.clock.clone(), SOCKET_BYTES);
+            let socket = MemorySocket::new(env.clock.clone(), machines.socket_bytes);
             port.get_or_init(|| Port::Flows(socket.clone()));
             floodwall_collector::run(env, socket).await;
         }
@@ -235,7 +252,7 @@ async fn serve(env: Env, files: Files, keeps_records: bool, port: Arc<OnceLock<P
             }
         }
         Role::Enforcer => {
-            let started = floodwall_enforcer::start(env, Default::default()).await;
+            let started = floodwall_enforcer::start(env, machines.edge).await;
             let (edge, run) = started.map_err(|error| format!("{error:?}"))?;
             port.get_or_init(|| Port::Edge(edge));
             match run.await {}

@@ -28,6 +28,8 @@ mod siege;
 #[cfg(test)]
 mod staged;
 #[cfg(test)]
+mod storms;
+#[cfg(test)]
 mod sums;
 
 use std::time::Duration;

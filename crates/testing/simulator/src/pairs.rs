@@ -62,7 +62,7 @@ fn script(path: &PathBuf, seed: u64) -> Script {
     script_of(&std::fs::read_to_string(path).unwrap(), seed)
 }
 
-fn script_of(text: &str, seed: u64) -> Script {
+pub(crate) fn script_of(text: &str, seed: u64) -> Script {
     let scenario = Scenario { seed, ..Scenario::parse(text).unwrap() };
     let named = |role, count| (0..count).map(move |n| member(&format!("{role}-{n}"), role, None));
     let members = named(Role::Controller, 3).chain(replicas(0)).chain(named(Role::Collector, COLLECTORS));

@@ -169,7 +169,8 @@ impl Cluster {
             detected_at: now,
             fingerprint: None,
         };
-        let message = Message::Evidence(Evidence::Crossings { rules_version, crossings: vec![crossing] });
+        let message =
+            Message::Evidence(Evidence::Crossings { rules_version, crossings: vec![crossing], calm_ms: 0 });
         self.replicas.values().for_each(|net| net.broadcast_role(Role::Controller, &message));
     }
 

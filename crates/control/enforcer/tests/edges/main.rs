@@ -7,6 +7,7 @@ mod gobgp4;
 mod matches;
 mod nests;
 mod nftables;
+mod paced;
 mod rig;
 mod simulated;
 mod stale;

@@ -332,7 +332,14 @@ pub(crate) fn provisional(
     is_large: bool,
 ) -> Message {
     let grounds = floodwall_policy::grounds(plan, filter.target);
-    let filters =
-        vec![ProvisionalFilter { filter, warrant: None, is_large, arrived_at, grounds, needs_rule: false }];
+    let filters = vec![ProvisionalFilter {
+        filter,
+        warrant: None,
+        is_large,
+        is_cover: false,
+        arrived_at,
+        grounds,
+        needs_rule: false,
+    }];
     Message::Provisional(Provisional { version, plan: plan.version, arrived_at, filters, committed: None })
 }

@@ -18,6 +18,7 @@ mod reviews;
 mod rig;
 mod shares;
 mod start;
+mod storms;
 mod totals;
 mod truth;
 mod unseen;

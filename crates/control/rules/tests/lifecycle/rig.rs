@@ -199,6 +199,8 @@ pub(crate) struct Rig {
     pub(crate) left_of_total: Option<u64>,
     /// A router that has carried none of any flood is silent.
     pub(crate) lacks_a_bystander: bool,
+    /// For how long the replicas say that they have lost no collector.
+    pub(crate) calm_ms: u32,
     pub(crate) plan: Plan,
     pub(crate) plans: Plans,
     pub(crate) now: Time,
@@ -253,6 +255,7 @@ impl Rig {
             plans,
             left_of_total: None,
             lacks_a_bystander: false,
+            calm_ms: 0,
             now: Time(1_800_000_000_000),
             instant: Instant(1),
             late,
@@ -312,8 +315,16 @@ impl Rig {
         self.hear_together(rules_version, vec![crossing]);
     }
 
+    pub(crate) fn hear_rising(&mut self, hosts: &[String]) {
+        let hosts = hosts.iter().map(|host| net(host).addr()).collect();
+        self.decider.handle_evidence(Evidence::Rising(hosts), context!(self));
+    }
+
     pub(crate) fn hear_together(&mut self, rules_version: u64, crossings: Vec<Crossing>) {
-        self.decider.handle_evidence(Evidence::Crossings { rules_version, crossings }, context!(self));
+        self.decider.handle_evidence(
+            Evidence::Crossings { rules_version, crossings, calm_ms: self.calm_ms },
+            context!(self),
+        );
     }
 
     /// A replica says that a flood without a rule may be going on unseen.
@@ -413,7 +424,7 @@ impl Rig {
     pub(crate) fn decided_elsewhere(&self, crossings: Vec<Crossing>) -> Option<Command> {
         let mut other = Decider::default();
         other.handle_evidence(
-            Evidence::Crossings { rules_version: self.ledger.version(), crossings },
+            Evidence::Crossings { rules_version: self.ledger.version(), crossings, calm_ms: 0 },
             context!(self),
         );
         other.poll_commands(context!(self)).pop()

@@ -63,5 +63,9 @@ impl Replica {
 
 pub(super) fn sightings(lookout: Lookout, rules_version: u64, crossings: Vec<Crossing>) -> Option<Output> {
     let crossings = Vec::from_iter(crossings.into_iter().map(|it| Crossing { level: lookout.level(), ..it }));
-    (!crossings.is_empty()).then_some(Output::Evidence(Evidence::Crossings { rules_version, crossings }))
+    (!crossings.is_empty()).then_some(Output::Evidence(Evidence::Crossings {
+        rules_version,
+        crossings,
+        calm_ms: 0,
+    }))
 }

@@ -103,8 +103,11 @@ impl Replica {
         }
         if now.time.0 / LOOK_OUT_MS != self.ticked.time.0 / LOOK_OUT_MS && !self.is_behind {
             let crossings = self.readings.floods.returned(&self.detector, now.time.epoch());
-            let evidence = (!crossings.is_empty())
-                .then_some(Evidence::Crossings { rules_version: self.rules_version, crossings });
+            let evidence = (!crossings.is_empty()).then_some(Evidence::Crossings {
+                rules_version: self.rules_version,
+                crossings,
+                calm_ms: 0,
+            });
             self.outputs.extend(evidence.map(Output::Evidence));
         }
         if self.is_rationed || self.detector.is_taking_in_storm() {

@@ -158,6 +158,12 @@ impl Collectors {
         self.streams.get_mut(usize::from(id)).into_iter().for_each(|stream| stream.is_lost = true);
     }
 
+    /// When a collector last came to count as silent, or its alarms began or had a break.
+    pub(super) fn last_upset(&self, now: Time) -> Time {
+        let silent_from = self.each().map(|stream| stream.heard_at.plus_ms(SILENT_MS));
+        silent_from.filter(|from| *from < now).fold(self.whole_from, Time::max)
+    }
+
     /// By collector.
     pub(super) fn each(&self) -> impl Iterator<Item = &AlarmStream> {
         self.streams.iter()

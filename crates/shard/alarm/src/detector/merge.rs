@@ -114,7 +114,7 @@ impl Detector {
     }
 
     /// Sees to it that a target is watched from before it was warm, for long enough to show what was usual.
-    fn watch_warm(&mut self, plan: &Plan, Warm { host, length, quarter }: Warm) {
+    fn watch_warm(&mut self, plan: &Plan, Warm { host, length, quarter, is_steep }: Warm) {
         if length == OF_CUSTOMER {
             return self.watch_warm_customer(bits_of(host) as u32, Time(quarter * QUARTER * SLICE_MS));
         }
@@ -123,6 +123,9 @@ impl Detector {
         let targets = Level::ALL.map(|level| plan.customers.row(id).target(level, host));
         let target = targets.into_iter().find(|target| target.prefix_len() <= length).unwrap_or(targets[2]);
         let since = Time(quarter * QUARTER * SLICE_MS - (backfill_ms(target) - 1000).max(1000));
+        if is_steep && crate::is_host(target) && self.tree.track(target).is_none() {
+            self.rising.add(host, self.now);
+        }
         if !self.puts_watch_off(target, since) {
             self.apply(target, targets[2], since);
         }

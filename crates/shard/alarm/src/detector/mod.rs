@@ -31,6 +31,7 @@ mod proof;
 mod ration;
 mod reading;
 mod repeat;
+mod rising;
 mod sampled;
 mod series;
 mod shapes;
@@ -106,6 +107,7 @@ pub struct Detector {
     now: Time,
     collectors: Collectors,
     warmth: Warmth,
+    rising: rising::Rising,
     carriers: Carriers,
     admission: admission::Admission,
     trials: excerpts::Trials,
@@ -155,6 +157,7 @@ impl Detector {
         let plan = plans.at(now.epoch()).clone();
         Self {
             warmth: Warmth::default(),
+            rising: Default::default(),
             carriers: Carriers::default(),
             tree: Tree::default(),
             customers: Default::default(),
@@ -304,6 +307,16 @@ impl Detector {
         if let Some(id) = self.plan.customers.covering(target) {
             self.start_track(target, id, |watchlist| watchlist.add(target));
         }
+    }
+
+    /// The hosts that are newly on course to be floods, once there are enough to matter.
+    pub fn poll_rising(&mut self) -> Option<Vec<std::net::IpAddr>> {
+        self.rising.poll(self.now)
+    }
+
+    /// For how long no collector has fallen silent, or come back.
+    pub fn calm_ms(&self) -> u32 {
+        self.now.ms_since(self.collectors.last_upset(self.now)).clamp(0, u32::MAX.into()) as u32
     }
 
     /// Says what is known of which sources are copies.

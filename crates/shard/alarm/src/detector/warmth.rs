@@ -44,6 +44,8 @@ pub(super) struct Warm {
     pub(super) host: IpAddr,
     pub(super) length: u8,
     pub(super) quarter: i64,
+    /// It was warm within half a second, and so over its limit in that time.
+    pub(super) is_steep: bool,
 }
 
 #[derive(Default)]
@@ -160,7 +162,8 @@ impl Warmth {
         }
         for mark in risen[..count].iter().map(|nth| &marks[usize::from(*nth)]) {
             if self.is_newly_warm(mark.hash, quarter_of(mark), now) {
-                warm.push(Warm { host: mark.host.into(), length: mark.length, quarter: quarter_of(mark) });
+                let (quarter, is_steep) = (quarter_of(mark), self.is_steep(mark.hash, quarter_of(mark)));
+                warm.push(Warm { host: mark.host.into(), length: mark.length, quarter, is_steep });
             }
         }
     }
@@ -189,6 +192,11 @@ impl Warmth {
             | (own + b1.max(a1) >= WARM[1])
             | (own + b2.max(a2).max(b1 + a1) >= WARM[2])
             | (own + b3.max(a3).max(b2 + a1).max(b1 + a2) >= WARM[3])
+    }
+
+    fn is_steep(&self, hash: u64, quarter: i64) -> bool {
+        let at = |step: i64| self.tables[place(quarter + step)].get(quarter + step, hash);
+        at(0) >= WARM[0] || at(0) + at(-1).max(at(1)) >= WARM[1]
     }
 
     /// Whether a target is warm in a quarter, and that has not been said in this second.

@@ -37,7 +37,7 @@ pub(super) enum Verb {
 /// One route, less its destination.
 #[derive(Clone, Debug)]
 pub(super) struct Flow {
-    /// None for all traffic. Several differ only in their source ports.
+    /// None for all traffic. Several differ only in their source ports, or are whole protocols.
     pub(super) selectors: Vec<Selector>,
     pub(super) verb: Verb,
     /// It stands for a route from each prefix that is left around the trusted sources.
@@ -179,6 +179,17 @@ pub(super) fn at_most(most: usize, own: &[Part], wider: &[Part]) -> Option<Vec<F
         flows.extend(selectors.chunks(MOST_PORTS).map(|some| flow(verb, some.to_vec())));
     }
     Some(flows)
+}
+
+/// Has the whole protocols share a route, at a destination that only drops. Elsewhere the routes' order matters.
+pub(super) fn join_protocols(flows: &mut Vec<Flow>) {
+    if flows.iter().all(|it| it.verb == Verb::Allow(0)) {
+        let is_whole =
+            |it: &mut Flow| matches!(it.selectors[..], [only] if only == Selector::whole(only.protocol));
+        let selectors = flows.extract_if(.., is_whole).flat_map(|it| it.selectors).collect_vec();
+        let joined = Flow { selectors, verb: Verb::Allow(0), avoids_trusted: false };
+        flows.extend(Some(joined).filter(|it| !it.selectors.is_empty()));
+    }
 }
 
 /// Cuts a selector in two, in a field that it has and in which `inner` is narrower. A longer source comes first anyway.

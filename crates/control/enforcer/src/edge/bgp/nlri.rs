@@ -1,6 +1,6 @@
 //! What a route matches, in BGP's own encoding (RFC 4271, 8955, 8956).
 //!
-//! Named protocols never share a route, because Nokia SR OS refuses most lists of them.
+//! Named protocols share a route only in a slow edge's covers, because Nokia SR OS refuses most lists of them.
 
 use std::net::IpAddr;
 
@@ -86,14 +86,17 @@ impl Key {
         let [numbers, dst_ports, src_ports, flags, lengths, fragment] =
             [PROTOCOL, DESTINATION_PORT, SOURCE_PORT, TCP_FLAGS, LENGTH, FRAGMENT]
                 .map(|it| read_terms(it, bytes).unwrap_or_default());
-        let number = u8::try_from(numbers.first()?.1).ok();
-        let named = Protocol::ALL.into_iter().find(|it| it.number(self.afi == 1) == number);
+        let named = |number: u16| {
+            Protocol::ALL.into_iter().find(|it| it.number(self.afi == 1).map(u16::from) == Some(number))
+        };
+        let numbers = read_ranges(&numbers).flat_map(|(first, last)| first..=last.min(u8::MAX.into()));
+        let protocols = numbers.map(|it| named(it).unwrap_or(Protocol::Other)).unique().collect_vec();
         let mask = |not| {
             let masks = flags.iter().filter(|(operator, _)| operator & operator::NOT == not);
             masks.fold(0, |all, (_, mask)| all | *mask as u8)
         };
         let common = Selector {
-            protocol: named.unwrap_or(Protocol::Other),
+            protocol: *protocols.first()?,
             src,
             src_port: None,
             dst_port: read_ranges(&dst_ports).next(),
@@ -102,7 +105,8 @@ impl Key {
             fragment: !fragment.is_empty(),
         };
         let by_port = read_ranges(&src_ports).map(|it| Selector { src_port: Some(it), ..common });
-        let selectors = by_port.pad_using(1, |_| common).collect_vec();
+        let by_protocol = protocols[1..].iter().map(|&protocol| Selector { protocol, ..common });
+        let selectors = by_port.pad_using(1, |_| common).chain(by_protocol).collect_vec();
         matching(src, self.destination()?, &selectors, single_protocols).contains(self).then_some(selectors)
     }
 
@@ -117,8 +121,8 @@ impl Key {
     }
 }
 
-/// The FlowSpec routes for up to [`MOST_PORTS`] selectors that differ only in their source ports, or for all traffic if
-/// there is none. `source` takes the place of theirs.
+/// The FlowSpec routes for up to [`MOST_PORTS`] selectors that differ only in their source ports or only in their protocols,
+/// or for all traffic if there is none. `source` takes the place of theirs.
 pub(super) fn matching(
     source: Option<IpNet>,
     destination: IpNet,
@@ -151,7 +155,11 @@ pub(super) fn matching(
             &[&source[..], &terms(component::PROTOCOL, &ranges(numbers)), &rest].concat(),
         )
     };
-    numbers(destination, protocol, single_protocols).into_iter().map(key).collect()
+    if selectors.iter().all(|it| it.protocol == protocol) {
+        return numbers(destination, protocol, single_protocols).into_iter().map(key).collect();
+    }
+    let all = selectors.iter().flat_map(|it| numbers(destination, it.protocol, false).concat());
+    vec![key(all.sorted().collect())]
 }
 
 /// How many routes [`matching`] makes.

@@ -5,6 +5,7 @@
 //! the queue stays within the allowance: first those of new drops, and then those of drops that came whole.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use floodwall_config::edge::Flowspec;
@@ -17,14 +18,17 @@ use super::room::Fitted;
 use super::routes::Routes;
 use crate::edge::Terms;
 
-/// What a router that installs 250 routes a second takes.
-const PER_UPDATE: Duration = Duration::from_millis(4);
+/// The routes that a router is taken to install in a second, unless its edge states that.
+const SLOW: u32 = 250;
 /// The longest queue to which cuts may add.
 pub(super) const ALLOWANCE: usize = 200;
 /// Routes that GoBGP rejects are sent again and again, and must not put cuts off for ever.
 const LONGEST_QUEUE: Duration = Duration::from_secs(60);
 
 pub(super) struct Pace {
+    per_update: Duration,
+    /// How many updates have been sent since this was last taken.
+    pub(super) sent: usize,
     /// When the routers should have worked through all that they were sent.
     idle_at: Instant,
     /// The routes of cuts that gave way to their whole drops.
@@ -32,13 +36,16 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub(super) fn new() -> Self {
-        Self { idle_at: Instant::now(), undone: BTreeSet::new() }
+    pub(super) fn new(routes_per_second: Option<NonZeroU32>) -> Self {
+        let per_update = (Duration::from_secs(1) / routes_per_second.map_or(SLOW, u32::from))
+            .max(Duration::from_micros(1));
+        Self { per_update, sent: 0, idle_at: Instant::now(), undone: BTreeSet::new() }
     }
 
     pub(super) fn handle_sent(&mut self, updates: usize) {
         let now = Instant::now();
-        self.idle_at = (self.idle_at.max(now) + PER_UPDATE * updates as u32).min(now + LONGEST_QUEUE);
+        self.sent += updates;
+        self.idle_at = (self.idle_at.max(now) + self.per_update * updates as u32).min(now + LONGEST_QUEUE);
     }
 
     /// Such a route may go even for a rule set that may be stale, since that lets nothing through.
@@ -62,7 +69,7 @@ impl Pace {
         }
         let (now, cuts) = (Instant::now(), Cuts::new(&plain, held, fitted, terms, settings));
         let least = cuts.as_they_are();
-        let queued = (self.idle_at - now).as_micros().div_ceil(PER_UPDATE.as_micros()) as usize;
+        let queued = (self.idle_at - now).as_micros().div_ceil(self.per_update.as_micros()) as usize;
         let new = least.iter().filter(|(key, route)| held.get(key) != Some(route));
         let left = ALLOWANCE.saturating_sub(queued + new.count());
         let wanted = if !terms.prune {

@@ -22,6 +22,31 @@ fn commit(bench: &mut Bench, target: IpNet) {
 }
 
 #[tokio::test]
+async fn a_covers_protocols_share_one_route_only_where_a_pace_is_stated_and_lists_are_taken() {
+    let (cover, host) = (net("10.1.0.0/24"), net("10.1.1.1/32"));
+    let paced = "routes_per_second = 250\nflowspec.single_protocols";
+    for (settings, routes) in
+        [("flowspec = {}".into(), 6), (format!("{paced} = false"), 4), (format!("{paced} = true"), 6)]
+    {
+        let mut bench = Bench::new(20);
+        bench.settings = toml::from_str(&format!("api = '127.0.0.1:1'\n{settings}")).unwrap();
+        for target in [cover, host] {
+            bench
+                .put(Filter { except: Vec::new(), ..filter(target, &[Class::Udp, Class::Gre, Class::Icmp]) });
+        }
+        let mut speaker = Speaker::new(bench.settings.clone());
+        speaker.compile(&bench.filters, bench.terms());
+        let reckoned: usize = bench.filters.values().map(|it| reckon_routes(it, &bench.settings)).sum();
+        assert_eq!((speaker.wanted.len(), reckoned), (routes, routes), "{settings}");
+        let router = Router::new(&speaker.wanted);
+        let is_dropped =
+            |number: &u8| router.verdict_with(*number, Packet::to("10.1.0.9")) == Verdict::Allow(0);
+        assert!((0..=u8::MAX).filter(is_dropped).eq([1, 17, 47]));
+        assert!(speaker.wanted.keys().all(|key| key.selectors(false).is_some()), "a restart reads them back");
+    }
+}
+
+#[tokio::test]
 async fn no_flood_that_a_router_drops_passes_again_whatever_the_order_of_commits_and_covers() {
     let hosts = Vec::from_iter((0..32).map(|last| Packet::to(&format!("10.1.0.{last}"))));
     let floods =

@@ -1,0 +1,249 @@
+//! The changes that wait for an edge with a stated `routes_per_second`. Nothing here does I/O.
+//!
+//! A router works through its updates in turn, so what has been sent can be neither overtaken nor taken back. Changes therefore
+//! wait here, and the routers get only as many as keep them busy. A new flood's filter passes a storm's covers, and one that a
+//! cover replaces meanwhile is never sent.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwall_config::edge::Settings;
+use floodwall_model::{Filter, Instant};
+use floodwall_policy as policy;
+use ipnet::IpNet;
+
+use super::bgp;
+use crate::wanted::{Authority, Filters, Order, covers};
+
+/// A real edge is given work for twice as long as its last round took, within these bounds.
+const AHEAD: [Duration; 2] = [Duration::from_millis(30), Duration::from_millis(300)];
+/// A new flood's filter joins the routers' queue even when that is this much longer.
+const URGENT_AHEAD: Duration = Duration::from_millis(100);
+
+/// The first goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    /// A single flood's, or an operator's. The newest goes first, since a crowd ahead of it is another customer's.
+    Urgent(Reverse<u64>),
+    Block(u64),
+    End,
+    /// A wider filter stops the same traffic, so the change lets nothing through and stops nothing.
+    Hidden,
+}
+
+struct Waiting {
+    filter: Option<Arc<Filter>>,
+    /// The number of the last order that changed it.
+    order: u64,
+    /// The last version of the rule set that the edge has without it.
+    version: Option<u64>,
+    is_urgent: bool,
+    is_large: bool,
+}
+
+pub(super) struct Queue {
+    settings: Settings,
+    /// What has been passed on.
+    held: Filters,
+    waiting: BTreeMap<IpNet, Waiting>,
+    /// The lengths of all targets so far.
+    lengths: BTreeSet<u8>,
+    /// The waiting targets, the next one last. Some may wait no longer.
+    turns: Vec<(Turn, IpNet)>,
+    /// The last order and its number, with the changes that need not wait.
+    last: Option<(u64, Order)>,
+    has_news: bool,
+    /// The edge has been given a current set. Until then it may hold anything, and would remove what is held back.
+    is_paced: bool,
+    /// When the routers should have worked through all that they were sent.
+    idle_at: Instant,
+    ahead: Duration,
+    /// How many routes have been reckoned with since the last round.
+    reckoned: usize,
+    /// How many more the edge has room for, if it counts routes.
+    free_routes: Option<usize>,
+}
+
+impl Queue {
+    pub(super) fn new(settings: Settings, held: Filters) -> Self {
+        Self {
+            ahead: if settings.device().is_some() { AHEAD[0] } else { Duration::ZERO },
+            settings,
+            lengths: held.keys().map(IpNet::prefix_len).collect(),
+            held,
+            waiting: BTreeMap::new(),
+            turns: Vec::new(),
+            last: None,
+            has_news: false,
+            is_paced: false,
+            idle_at: Instant::default(),
+            reckoned: 0,
+            free_routes: None,
+        }
+    }
+
+    pub(super) fn handle_settings(&mut self, settings: Settings) {
+        self.settings = settings;
+    }
+
+    pub(super) fn handle_order(&mut self, mut order: Order, now: Instant) {
+        if self.waiting.is_empty() {
+            self.idle_at = self.idle_at.max(now);
+        }
+        let (changes, urgent) = (std::mem::take(&mut order.changes), std::mem::take(&mut order.urgent));
+        let (mut number, mut version) = (0, None);
+        if let Some((before, last)) = self.last.take() {
+            (number, version, order.changes) = (before + 1, last.version, last.changes);
+            order.large.extend(last.large);
+        }
+        // A retirement takes the version back.
+        self.is_paced &= order.version >= version;
+        for (target, filter) in changes {
+            self.lengths.insert(target.prefix_len());
+            let held = self.held.get(&target);
+            if is_alike(held, filter.as_ref()) {
+                order.large.extend(self.waiting.remove(&target).filter(|it| it.is_large).map(|_| target));
+                self.pass_on(target, filter, &mut order);
+                continue;
+            }
+            let spares_more = held.zip(filter.as_ref()).is_some_and(|(old, new)| old.except != new.except);
+            let is_urgent = spares_more || filter.as_ref().is_some_and(|it| it.manual.is_some());
+            let new = Waiting { filter: None, order: number, version, is_urgent, is_large: false };
+            let waiting = self.waiting.entry(target).or_insert(new);
+            if !is_alike(waiting.filter.as_ref(), filter.as_ref()) {
+                waiting.order = number;
+            }
+            (waiting.filter, waiting.is_urgent) = (filter, waiting.is_urgent || is_urgent);
+        }
+        urgent
+            .into_iter()
+            .for_each(|target| _ = self.waiting.entry(target).and_modify(|it| it.is_urgent = true));
+        order.large.retain(|target| self.waiting.get_mut(target).map(|it| it.is_large = true).is_none());
+        (self.last, self.has_news) = (Some((number, order)), true);
+        self.turns.clear();
+    }
+
+    /// A real edge has taken this long to send so many updates and read its routes back.
+    pub(super) fn handle_round(&mut self, took: Duration, sent: usize, free_routes: Option<usize>) {
+        let [sent, reckoned] = [sent, std::mem::take(&mut self.reckoned)].map(|it| self.time_for(it));
+        self.idle_at = Instant((self.idle_at + sent).0 - reckoned.as_micros() as i64);
+        (self.ahead, self.free_routes) = ((2 * took).clamp(AHEAD[0], AHEAD[1]), free_routes);
+    }
+
+    /// When `poll` will next have something, unless an order comes first.
+    pub(super) fn due(&self) -> Option<Instant> {
+        (!self.waiting.is_empty()).then(|| Instant(self.idle_at.0 - self.ahead.as_micros() as i64 / 2))
+    }
+
+    pub(super) fn poll(&mut self, now: Instant) -> Option<Order> {
+        if !std::mem::take(&mut self.has_news) && self.due().is_none_or(|due| now < due) {
+            return None;
+        }
+        let (_, last) = self.last.as_mut()?;
+        let (changes, large) = (std::mem::take(&mut last.changes), std::mem::take(&mut last.large));
+        let mut order = Order { changes, large, ..last.clone() };
+        if self.turns.is_empty() {
+            self.turns
+                .extend(self.waiting.keys().map(|target| (self.turn(*target), *target)).collect::<Vec<_>>());
+            self.turns.sort_unstable_by_key(|(turn, target)| Reverse((*turn, target.prefix_len(), *target)));
+        }
+        // A simulated router goes on working while its enforcer sleeps.
+        if self.settings.device().is_some() {
+            self.idle_at = self.idle_at.max(now);
+        }
+        while let Some(&(turn, target)) = self.turns.last() {
+            let is_real_news = matches!(turn, Turn::Urgent(_)) && self.settings.device().is_some();
+            if self.is_paced && self.idle_at > now + self.ahead + URGENT_AHEAD * is_real_news.into() {
+                break;
+            }
+            self.turns.pop();
+            self.make_room_for(target, &mut order);
+            self.release(target, &mut order);
+        }
+        if !self.is_paced {
+            (self.idle_at, self.reckoned, self.is_paced) = (now, 0, order.authority == Authority::Current);
+        }
+        order.version = self.waiting.values().map(|it| it.version).fold(order.version, Option::min);
+        order.rules = self.held.len();
+        Some(order)
+    }
+
+    fn wider(&self, target: IpNet) -> impl Iterator<Item = IpNet> {
+        let lengths = self.lengths.range(..target.prefix_len());
+        lengths.map(move |length| IpNet::new_assert(target.addr(), *length).trunc())
+    }
+
+    fn turn(&self, target: IpNet) -> Turn {
+        let waiting = &self.waiting[&target];
+        let both = waiting.filter.iter().chain(self.held.get(&target));
+        let classes = both.map(|it| it.touched()).reduce(|new, old| new | old).unwrap_or_default();
+        let wanted = |net| self.waiting.get(&net).map_or(self.held.get(&net), |it| it.filter.as_ref());
+        let is_plain = |it: &Arc<Filter>| it.manual.is_none() && it.step() == Default::default();
+        let is_hidden = waiting.filter.iter().all(is_plain)
+            && self.wider(target).filter_map(wanted).any(|it| covers(it, target, classes));
+        match waiting.filter {
+            _ if is_hidden => Turn::Hidden,
+            None => Turn::End,
+            Some(_) if waiting.is_urgent => Turn::Urgent(Reverse(waiting.order)),
+            Some(_) => Turn::Block(waiting.order),
+        }
+    }
+
+    /// Ends that wait still hold their places, so they go first where those are needed.
+    fn make_room_for(&mut self, target: IpNet, order: &mut Order) {
+        let Some(new) = self.waiting.get(&target).and_then(|it| it.filter.as_ref()) else { return };
+        let (needed, spare) = (self.routes(new), policy::spare_places(order.budget.ordinary));
+        while self.free_routes.map_or(self.held.len() >= order.budget.ordinary, |free| free < needed + spare)
+            && let Some((&end, _)) = self.waiting.iter().find(|(_, it)| it.filter.is_none())
+        {
+            self.release(end, order);
+        }
+    }
+
+    fn release(&mut self, target: IpNet, order: &mut Order) {
+        let Some(Waiting { filter, is_large, .. }) = self.waiting.remove(&target) else { return };
+        let [old, new] =
+            [self.held.get(&target), filter.as_ref()].map(|it| it.map_or(0, |it| self.routes(it)));
+        self.idle_at = self.idle_at + self.time_for(old.max(new));
+        self.reckoned += old.max(new);
+        self.free_routes = self.free_routes.map(|free| (free + old).saturating_sub(new));
+        if filter.is_none() {
+            // No filter goes before those that take over its floods.
+            let inside = self.waiting.range(target..).map(|(it, _)| *it).take_while(|it| target.contains(it));
+            let is_block = |it: &IpNet| self.waiting.get(it).is_some_and(|it| it.filter.is_some());
+            let heirs = Vec::from_iter(self.wider(target).chain(inside).filter(is_block));
+            heirs.into_iter().for_each(|heir| self.release(heir, order));
+        }
+        order.large.extend(is_large.then_some(target));
+        self.pass_on(target, filter, order);
+    }
+
+    fn pass_on(&mut self, target: IpNet, filter: Option<Arc<Filter>>, order: &mut Order) {
+        match &filter {
+            Some(filter) => self.held.insert(target, filter.clone()),
+            None => self.held.remove(&target),
+        };
+        order.changes.push((target, filter));
+    }
+
+    /// A simulated edge takes a filter as one route.
+    fn routes(&self, filter: &Filter) -> usize {
+        if let Settings::Bgp(settings) = &self.settings { bgp::reckon_routes(filter, settings) } else { 1 }
+    }
+
+    fn time_for(&self, routes: usize) -> Duration {
+        self.settings
+            .routes_per_second()
+            .map_or(Duration::ZERO, |pace| Duration::from_secs(routes as u64) / pace)
+    }
+}
+
+/// Whether two filters take the same routes.
+fn is_alike(one: Option<&Arc<Filter>>, other: Option<&Arc<Filter>>) -> bool {
+    one.zip(other).map_or(one.is_none() && other.is_none(), |(one, other)| {
+        (&one.except, one.step(), &one.manual) == (&other.except, other.step(), &other.manual)
+            && one.matches().eq(other.matches())
+    })
+}

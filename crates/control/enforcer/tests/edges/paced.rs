@@ -1,0 +1,80 @@
+//! An edge whose routers install only so many routes a second.
+
+use floodwall_model::{Class, Filter};
+
+use crate::rig::*;
+
+/// It installs one every 20 ms.
+async fn paced() -> Rig {
+    let rig = Rig::start("kind = 'simulated'\nroutes_per_second = 50").await;
+    rig.install(1, &[]).await;
+    rig
+}
+
+fn subnets(thirds: std::ops::Range<u8>) -> Vec<Filter> {
+    thirds.map(|third| filter(&format!("10.0.{third}.0/24"), &[Class::Udp])).collect()
+}
+
+fn hosts(thirds: std::ops::Range<u8>) -> Vec<Filter> {
+    thirds.map(|third| filter(&format!("10.0.{third}.7/32"), &[Class::Udp])).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn filters_come_at_the_pace_and_their_version_is_reported_only_with_the_last() {
+    let rig = paced().await;
+    rig.commit(2, &subnets(100..200));
+    wait_ms(1510).await;
+    assert!((75..=77).contains(&rig.targets().len()) && rig.reported().0 == Some(1));
+    wait_ms(1000).await;
+    assert_eq!((rig.targets().len(), rig.reported().0), (100, Some(2)));
+    assert_eq!(rig.reports.lock().unwrap().last().unwrap().routes_per_second, Some(50));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_flood_passes_those_that_wait_and_all_of_them_pass_the_ends() {
+    let rig = paced().await;
+    rig.install(2, &subnets(10..60)).await;
+    rig.commit(3, &subnets(100..150));
+    wait_ms(200).await;
+    rig.push(3, 0, filter("10.0.250.1/32", &[Class::Udp]));
+    wait_ms(25).await;
+    assert!(rig.targets().contains(&"10.0.250.1/32".into()));
+    wait_ms(780).await;
+    assert_eq!(rig.targets().len(), 101);
+    until(51, || rig.targets().len()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn hosts_that_a_cover_replaces_while_they_wait_take_none_of_the_routers_time() {
+    let rig = paced().await;
+    rig.commit(2, &hosts(100..150));
+    wait_ms(50).await;
+    rig.commit(3, &[filter("10.0.0.0/16", &[Class::Udp])]);
+    wait_ms(100).await;
+    assert_eq!(rig.targets(), ["10.0.0.0/16"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_edge_keeps_its_budget_and_lets_no_flood_through_as_covers_replace_rules() {
+    let mut rig = paced().await;
+    rig.replan(|policy| policy.budget = 9);
+    rig.install(2, &hosts(100..109)).await;
+    rig.commit(3, &[subnets(100..105), hosts(20..24)].concat());
+    for _ in 0..100 {
+        wait_ms(5).await;
+        let held = rig.handle.filters();
+        let is_stopped = |host: &Filter| held.iter().any(|it| it.filter.target.contains(&host.target));
+        assert!(held.len() <= 9 && hosts(100..105).iter().all(is_stopped), "{:?}", rig.targets());
+    }
+    until((Some(3), None), || rig.reported()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_does_not_make_the_filters_wait_again() {
+    let mut rig = paced().await;
+    rig.install(2, &subnets(100..200)).await;
+    wait_ms(2500).await;
+    rig.restart(|world| world.restore_disk(ENFORCER, Default::default())).await;
+    until(true, || !rig.targets().is_empty()).await;
+    assert_eq!(rig.targets().len(), 100);
+}
