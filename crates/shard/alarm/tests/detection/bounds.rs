@@ -1,5 +1,7 @@
 //! How often random sampling makes a rule's matches wrong.
 
+use std::ops::RangeInclusive;
+
 use floodwall_model::Protocol;
 use floodwall_model::chance::protected_load;
 use floodwall_sketch::Sample;
@@ -47,9 +49,18 @@ struct Trial {
 
 impl Trial {
     fn new(seed: u64, service: (Vec<Kind>, f64), flood: (Vec<Kind>, f64)) -> Self {
-        let mut shard = with_worth(100, seed);
-        shard.carry(&victim(), &service.0, 100.0 * service.1, 0..ONSET + 3000);
-        shard.carry(&victim(), &flood.0, 100.0 * flood.1, ONSET..ONSET + 3000);
+        Self::lasting((100, seed), service, flood, 3000)
+    }
+
+    fn lasting(
+        (worth, seed): (u64, u64),
+        service: (Vec<Kind>, f64),
+        flood: (Vec<Kind>, f64),
+        ms: i64,
+    ) -> Self {
+        let mut shard = with_worth(worth, seed);
+        shard.carry(&victim(), &service.0, worth as f64 * service.1, 0..ONSET + ms);
+        shard.carry(&victim(), &flood.0, worth as f64 * flood.1, ONSET..ONSET + ms);
         Self { shard, service, flood }
     }
 
@@ -138,16 +149,92 @@ fn a_few_new_packets_in_another_protocol_are_a_client_until_they_go_on() {
     }
 }
 
-/// Harmless matches would leave a tenth of the flood, and under half of the limit.
+/// What some floods of random lengths at a QUIC server have come to.
+#[derive(Debug, Default)]
+struct Trades {
+    /// The server loses over a twentieth of its packets after three seconds, and in the end.
+    hit: [usize; 2],
+    /// The flood keeps over 15% of its own in the end.
+    kept: usize,
+    /// A change of the filter has let the limit through again.
+    relapses: usize,
+}
+
+fn beside_quic(
+    worth: u64,
+    lengths: RangeInclusive<u16>,
+    [own, load]: [f64; 2],
+    (runs, ms): (u64, i64),
+) -> Trades {
+    let (service, flood, end) = (pairs()[3].0.clone(), vec![udp(1.0, HIGH, 443, lengths)], ONSET + ms);
+    let mut trades = Trades::default();
+    for seed in 0..runs {
+        let mut trial = Trial::lasting((worth, seed), (service.clone(), own), (flood.clone(), load), ms);
+        trial.shard.carry(&victim(), &service, own * worth as f64, -3000..0);
+        trial.shard.play_until(end);
+        for (hit, ms) in trades.hit.iter_mut().zip([ONSET + 3000, end]) {
+            *hit += usize::from(trial.shard.dropped(host(), &service, ms) > 0.05);
+        }
+        trades.kept += usize::from(trial.shard.dropped(host(), &flood, end) < 0.85);
+        let mut stopped = trial.changes_ms().map(|ms| trial.is_stopped(ms)).skip_while(|it| !it);
+        trades.relapses += usize::from(stopped.any(|it| !it));
+    }
+    trades
+}
+
+/// Harmless matches leave a tenth of the flood, and under half of the limit.
 #[test]
-#[should_panic(expected = "the service is hit")]
-fn known_issue_a_service_is_not_traded_for_the_last_tenth_of_a_flood() {
+fn a_service_is_not_traded_for_the_last_tenth_of_a_flood() {
     let (service, flood) = (pairs()[3].0.clone(), vec![udp(1.0, HIGH, 443, 100..=1300)]);
     for seed in 0..10 {
         let mut trial = Trial::new(seed, (service.clone(), 0.2), (flood.clone(), 2.0));
         trial.shard.play_until(ONSET + 3000);
         assert!(trial.shard.dropped(host(), &service, ONSET + 3000) <= 0.05, "the service is hit");
     }
+}
+
+/// Harmless matches leave 0.84 times the limit, which the samples of a choice cannot tell from the limit.
+#[test]
+fn a_service_that_was_hit_in_doubt_is_spared_once_more_samples_have_ended_that() {
+    let trades = beside_quic(100, 100..=1300, [0.6, 2.0], (10, 20_000));
+    assert!(trades.hit[0] > 0 && trades.hit[1] == 0 && trades.relapses == 0, "{trades:?}");
+}
+
+/// Harmless matches leave 0.84 times the limit, and 1.02 times it in a flood that grows as the filter comes. Routers that hide their
+/// drops then send the same for good. The limit goes first.
+#[test]
+fn behind_hidden_drops_a_service_that_was_hit_in_doubt_stays_so() {
+    let (service, flood, end) = (pairs()[3].0.clone(), vec![udp(1.0, HIGH, 443, 100..=1300)], ONSET + 10_000);
+    let mut doubts = 0;
+    for seed in 0..6 {
+        let new = || Trial::lasting((100, seed), (service.clone(), 0.6), (flood.clone(), 2.0), 10_000).shard;
+        let [mut steady, mut growing] = [new(), new()];
+        growing.carry(&victim(), &[udp(1.0, HIGH, 443, 1184..=1279)], 18.0, ONSET + 600..end);
+        [&mut steady, &mut growing].into_iter().for_each(|it| it.hides_drops = true);
+        steady.play_until(end);
+        growing.play_until(end);
+        if steady.dropped(host(), &service, ONSET + 600) > 0.05 {
+            assert!(
+                [steady, growing].iter().all(|it| it.dropped(host(), &service, end) > 0.05),
+                "seed {seed}"
+            );
+            doubts += 1;
+        }
+    }
+    assert!(doubts > 0);
+}
+
+#[test]
+fn harmless_matches_that_leave_the_limit_never_take_the_place_of_others() {
+    let trades = beside_quic(100, 100..=1300, [0.6, 4.0], (10, 20_000));
+    assert!(trades.hit[1] == 10 && trades.relapses == 0, "{trades:?}");
+}
+
+/// Harmless matches would leave 0.7 times the limit, but a quarter of the flood.
+#[test]
+fn a_little_of_a_service_is_traded_for_much_of_a_flood() {
+    let trades = beside_quic(100, 950..=1279, [0.2, 2.0], (20, 3000));
+    assert!(trades.hit[1] >= 18 && trades.kept <= 2, "{trades:?} of 20");
 }
 
 /// A flood, a part of which imitates the service and lifts it to some load. The rest has a load of its own, and is easily told.
@@ -280,4 +367,23 @@ fn table_of_first_filters() {
     for own in [0.4, 0.7] {
         println!("{own}: {:?}", first_filters(own, 1000..1200));
     }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn table_of_trades() {
+    let each = [[0.05, 2.0], [0.2, 2.0], [0.1, 4.0], [0.4, 2.0], [0.6, 2.0], [0.6, 4.0]]
+        .map(|it| (100, 100..=1300, it));
+    let others =
+        [(100, 130..=1260, [0.3, 4.0]), (100, 950..=1279, [0.2, 2.0]), (150, 100..=1300, [0.65, 2.0])];
+    std::thread::scope(|threads| {
+        for (worth, lengths, loads) in each.into_iter().chain(others) {
+            threads.spawn(move || {
+                println!(
+                    "{worth}, {lengths:?}, {loads:?}: {:?}",
+                    beside_quic(worth, lengths.clone(), loads, (60, 30_000))
+                );
+            });
+        }
+    });
 }

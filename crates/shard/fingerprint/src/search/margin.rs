@@ -16,7 +16,7 @@ use crate::terms::{LENGTHS, entries};
 /// There is little room if so many more samples than usual would be over the limit.
 const FEW: f32 = 18.0;
 /// The gaps between fewer usual samples may be chance.
-const FEWEST_USUAL: u32 = 64;
+pub(super) const FEWEST_USUAL: u32 = 64;
 /// A range need not go on if less than this load would be left otherwise. That lacks what is past its other end.
 const NEAR: f32 = 0.65;
 /// A range goes on at even odds if that costs this share of the usual traffic. The log-likelihood ratio that it needs rises with
@@ -40,7 +40,7 @@ impl Search {
     }
 
     /// Takes the whole of each gap in the usual traffic that holds a fitted range, or a sample that is left.
-    fn with_gaps(&self, mut matches: Vec<Selector>, most: usize) -> Vec<Selector> {
+    pub(super) fn with_gaps(&self, mut matches: Vec<Selector>, most: usize) -> Vec<Selector> {
         let gaps = self.bases.iter().flat_map(|it| &it.gaps).map(|it| (*it, self.now.hit_by(it)));
         let mut left = self.now.left_by(&matches);
         for (gap, hit) in gaps.sorted_by_key(|(_, hit)| Reverse(hit.count())) {

@@ -4,10 +4,12 @@
 //! much, it starts again at a lower price. All traffic is in loads, so the limit is one.
 
 mod margin;
+mod sparing;
 
 use floodwall_model::{Fingerprint, Portion, Selector};
 use itertools::Itertools;
 
+pub(crate) use self::sparing::{MOST_LEAK, NOISE};
 use crate::burden::{Burden, CHEAP};
 use crate::cells::{Bits, Cells, Weights};
 use crate::measure::Measure;
@@ -90,10 +92,13 @@ fn fewest(whole: Term, mut terms: Vec<&Term>) -> impl Iterator<Item = &Term> {
     let hit = |terms: &[&Term]| terms.iter().fold(whole.now, |all, term| all & term.now).count() as f32;
     for place in (0..terms.len()).rev() {
         let mut others = terms.clone();
-        let is_range = range_ends(&[others.remove(place).selector]) > 0.0;
+        let own = others.remove(place).selector;
+        // Clients draw their ports at random, so luck has the most tries there.
+        let (is_range, needed) =
+            (range_ends(&[own]) > 0.0, if own.src_port.is_some() { PLAIN } else { RISEN });
         let [without, with] = [&others, &terms].map(|it| harmed(it).count() as f32);
         let (of_service, of_flood) = (with / without, hit(&terms) / hit(&others));
-        let is_luck = of_service >= of_flood || unlikeness(without, of_service, of_flood) < RISEN;
+        let is_luck = of_service >= of_flood || unlikeness(without, of_service, of_flood) < needed;
         if !others.is_empty() && (with == without || (is_range && is_luck)) {
             terms = others;
         }
@@ -141,8 +146,14 @@ impl Search {
         }
     }
 
-    /// Adds matches to `kept`, and values the usual traffic less until they are enough. Whole bases come last.
+    /// Adds matches to `kept`. They hit more of the service only if harmless ones will not do.
     pub(crate) fn choose(&mut self, kept: &[Selector], most: usize, need: Need) -> Vec<Selector> {
+        let traded = self.trade(kept, most, need);
+        self.sparing(kept, &traded, most, need).unwrap_or(traded)
+    }
+
+    /// Adds matches to `kept`, and values the usual traffic less until they are enough. Whole bases come last.
+    fn trade(&mut self, kept: &[Selector], most: usize, need: Need) -> Vec<Selector> {
         let mut tried = Vec::new();
         for price in PRICES {
             let matches = self.extend(kept, most, price);
@@ -201,6 +212,11 @@ impl Search {
 
     /// Adds the matches that are worth a price, until there are enough or `most`.
     pub(crate) fn extend(&mut self, kept: &[Selector], most: usize, price: f32) -> Vec<Selector> {
+        self.extend_at(kept, most, [price; 2])
+    }
+
+    /// The same with one price for the usual traffic that samples have shown, and one for what they may have missed.
+    fn extend_at(&mut self, kept: &[Selector], most: usize, price: [f32; 2]) -> Vec<Selector> {
         let (mut matches, mut left) = (kept.to_vec(), self.left_by(kept));
         while !self.leaves_little(left) && matches.len() < most {
             let taken = matches.iter().map(entries).sum::<u32>()
@@ -226,7 +242,7 @@ impl Search {
         base: &Base,
         first: usize,
         left: [Bits; 2],
-        (price, room): (f32, u32),
+        ([price, of_unseen], room): ([f32; 2], u32),
         work: &mut usize,
     ) -> (f32, Selector) {
         let whole = Term { now: base.whole.now & left[0], usual: base.whole.usual & left[1], ..base.whole };
@@ -254,7 +270,7 @@ impl Search {
                     (rest.now & term.now, rest.usual & term.usual, rest.entries * term.entries);
                 let cost = doubt * (terms + f32::from(option.is_some()))
                     + 0.002 * size as f32
-                    + price * unseen * rest.breadth * term.breadth;
+                    + of_unseen * unseen * rest.breadth * term.breadth;
                 // Nothing is easier for a flood to change than its source, so that is matched only to spare what was seen.
                 let is_idle = term.selector.src.is_some() && usual == rest.usual;
                 if size > room || at_most - cost <= score || is_idle {
@@ -274,8 +290,18 @@ impl Search {
                 break;
             }
         }
-        let selector = fewest(whole, taken.into_iter().flatten().collect())
-            .try_fold(whole.selector, |all, term| all.and(term.selector));
+        // A term that spared the service only by luck is left out. A match that is to be harmless pays for what it had spared.
+        let worth = |terms: &[&Term]| {
+            let [now, usual] = terms
+                .iter()
+                .fold([whole.now, whole.usual], |[now, usual], it| [now & it.now, usual & it.usual]);
+            (self.now.loads.sum(now) - self.usual.loads.sum(usual)) / self.scale
+                - price * self.harms.sum(usual)
+        };
+        let taken = taken.into_iter().flatten().collect_vec();
+        let needed = fewest(whole, taken.clone()).collect_vec();
+        let score = if price > of_unseen { score + (worth(&needed) - worth(&taken)).min(0.0) } else { score };
+        let selector = needed.into_iter().try_fold(whole.selector, |all, term| all.and(term.selector));
         selector.map_or((f32::MIN, whole.selector), |selector| (score, selector))
     }
 

@@ -140,12 +140,18 @@ fn look(
         .filter(|_| row.action == Action::Drop)
         .and_then(|at| follower.give_back(rule, &recent, [at, now]));
     let rest = committed_at.filter(|_| follower.may_leak()).map(|at| (recent.clone(), at.plus_ms(MARKED_MS)));
+    let is_in_sight = || detector.has_whole_present() && detector.knows_drops(target);
+    let (was_young, heard) = (follower.is_young(), follower.is_auditioning(now).then(|| recent.clone()));
     let review = narrower.map(Review::Answer).or_else(|| follower.review(rule, recent, has_time, now));
     let review = review.or_else(|| {
         let ((recent, ruled_at), passed) = (rest?, &|span| passed(detector, target, scope.classes, span));
-        let knows_drops = detector.has_whole_present() && detector.knows_drops(target);
-        follower.look_at_rest(rule, (recent, Sight { knows_drops, ruled_at, passed }), now)
+        follower.look_at_rest(rule, (recent, Sight { knows_drops: is_in_sight(), ruled_at, passed }), now)
     });
+    let review = match review {
+        None if heard.is_some() => follower.hear_audition(rule, heard.filter(|_| is_in_sight()), now),
+        None if was_young && !follower.is_young() => follower.begin_audition(rule, now),
+        review => review,
+    };
     let is_settled = changed_at.is_some_and(|at| now.ms_since(at) >= UNSETTLED.as_millis() as i64);
     if follower.take_was_blind() && is_settled && fitting.blind_tries < SIGHTINGS {
         (fitting.sighting, fitting.blind_tries) = (Sighting::Outdated, fitting.blind_tries + 1);
