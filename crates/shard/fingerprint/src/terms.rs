@@ -18,6 +18,8 @@ pub(crate) const LENGTHS: [u64; 18] =
 const PORTS: [u64; 7] = [0, 1024, 8192, 16384, 32768, 49152, 65536];
 /// The fields in which a gap is looked for, each with the size of the block that a usual value keeps free, and its end.
 const GAPS: [(Field, (u64, u64)); 2] = [(Field::Length, (32, 16384)), (Field::DstPort, (1024, 65536))];
+/// Scattered lengths leave gaps by chance. A wide one counts only if as wide a range on each side has so many usual samples.
+const BESIDE_GAP: usize = 8;
 /// Masks with the values that they must give: SYN alone, SYN with ACK, RST, and ACK with neither.
 const FLAGS: [(u8, u8); 4] = [(0x12, 0x02), (0x12, 0x12), (0x04, 0x04), (0x16, 0x10)];
 /// The same for anything without ACK, which a union of flags can still show.
@@ -152,7 +154,15 @@ impl Maker<'_> {
         let under = |edge: &u64| used.partition_point(|it| it < edge);
         let each = edges.chunk_by(under);
         let each = each.into_iter().filter_map(|(_, edges)| edges.minmax().into_option());
-        each.filter(|(first, next)| first < next && !used.is_empty())
+        let is_plain = |(first, next): &(u64, u64)| {
+            let (place, width) = (under(first), next - first + block);
+            let sides = [place - under(&first.saturating_sub(width)), under(&(next + width)) - place];
+            let is_open = [place == 0, place == used.len()];
+            field != Field::Length
+                || next - first < block
+                || sides.into_iter().zip(is_open).all(|(count, is_open)| is_open || count >= BESIDE_GAP)
+        };
+        each.filter(|it| it.0 < it.1 && !used.is_empty() && is_plain(it))
             .filter_map(|(first, next)| self.whole.selector.and(self.within(field, first, next - 1)))
             .filter(|it| self.usual.hit_by(it).count() == 0)
             .collect()

@@ -237,6 +237,20 @@ fn a_little_of_a_service_is_traded_for_much_of_a_flood() {
     assert!(trades.hit[1] >= 18 && trades.kept <= 2, "{trades:?} of 20");
 }
 
+/// A fifth of its packets have any length, so its samples leave gaps by chance.
+#[test]
+fn a_service_of_scattered_lengths_is_not_hit_for_its_own_stray_samples() {
+    let web =
+        vec![tcp(0.6, 443, 0x10, 40..=52), tcp(0.2, 443, 0x02, 60..=60), tcp(0.2, 443, 0x18, 80..=1420)];
+    let hit = (0..40).filter(|seed| {
+        let mut trial = Trial::new(*seed, (web.clone(), 0.4), (vec![tcp(1.0, 9999, 0x10, 220..=220)], 6.0));
+        trial.shard.hides_drops = true;
+        trial.shard.play_until(ONSET + 3000);
+        trial.shard.dropped(host(), &web, ONSET + 3000) > 0.02
+    });
+    assert_eq!(Vec::from_iter(hit), [0; 0]);
+}
+
 /// A flood, a part of which imitates the service and lifts it to some load. The rest has a load of its own, and is easily told.
 fn with_a_mimic(worth: u64, [own, load, rest]: [f64; 3], seed: u64, end: i64) -> Shard {
     let (mut shard, service) = (with_worth(worth, seed), &voice()[..1]);
