@@ -182,7 +182,7 @@ impl Config {
             from: 0,
             customers,
             shards: self.shards(),
-            members: self.members(),
+            members: self.members().into(),
             policy: floodwall_model::Policy {
                 exporters: self.file.exporters.clone(),
                 unlisted: self.file.limits.unlisted(),

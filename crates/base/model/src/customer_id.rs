@@ -4,7 +4,6 @@
 //! id of the customer whose they are, and a customer's token shows only those with its own.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -38,7 +37,15 @@ impl Customers {
     }
 
     /// Only the controllers give ids, as they date a plan. A file has none.
-    pub fn set_ids(&mut self, ids: CustomerIds) {
-        self.ids = Arc::new(ids);
+    pub fn set_id(&mut self, name: &str, id: Option<CustomerId>) {
+        match id {
+            Some(id) => self.ids.insert(name.into(), id),
+            None => self.ids.remove(name),
+        };
+    }
+
+    /// Takes the ids of another plan's customers.
+    pub fn take_ids(&mut self, other: &Self) {
+        self.ids = other.ids.clone();
     }
 }

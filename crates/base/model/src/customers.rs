@@ -1,6 +1,5 @@
 //! Who owns an address.
 
-use std::borrow::Cow;
 use std::collections::{BTreeSet, HashMap};
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
@@ -8,13 +7,10 @@ use std::sync::{Arc, Mutex};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, CustomerIds, Escalation, Level, Limit, Limits, List, Place, Ranges, Recount};
-
-/// A row's position in one version of the customer file, sorted by prefix.
-pub type RowId = u32;
-
-/// The owner of an address that no row covers.
-pub const NO_ROW: RowId = RowId::MAX;
+use crate::{
+    Action, Changes, CustomerId, Era, Escalation, Level, Limit, Limits, List, Paged, Place, Recount,
+    RowChanges, RowId, Rows,
+};
 
 /// A row of the customer file.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -91,17 +87,17 @@ pub struct Interior {
 }
 
 /// The customer file, indexed for the longest match. Two are equal if their rows are.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Customers {
-    rows: Vec<Row>,
-    owners: Ranges<RowId>,
-    /// For each row, the narrowest other row that holds it.
-    parents: Vec<Option<RowId>>,
-    /// The places that were chosen by load, in order of row.
-    pub(crate) places: Vec<Place>,
-    pub(crate) recounts: Arc<Vec<Recount>>,
-    pub(crate) eras: Arc<Vec<crate::Era>>,
-    pub(crate) ids: Arc<CustomerIds>,
+    rows: Rows,
+    /// The places that were chosen by load, by row.
+    pub(crate) places: Paged<IpNet, Place>,
+    /// By their versions.
+    pub(crate) recounts: Paged<u64, Recount>,
+    /// By their first versions.
+    pub(crate) eras: Paged<u64, Era>,
+    /// It leaves out those that are inherited.
+    pub(crate) ids: Paged<Arc<str>, CustomerId>,
     /// The customers for which the file has defaults and no prefix. It is no part of a plan, and is not stored.
     pub rowless: BTreeSet<String>,
     /// By the target, and the digest of the never-block list.
@@ -109,46 +105,36 @@ pub struct Customers {
 }
 
 impl Customers {
-    pub fn rows(&self) -> &[Row] {
+    pub fn rows(&self) -> &Rows {
         &self.rows
     }
 
     #[inline]
     pub fn row(&self, id: RowId) -> &Row {
-        &self.rows[id as usize]
+        self.rows.entry(id).row()
     }
 
     /// The row that owns an address.
     #[inline]
     pub fn owner(&self, address: IpAddr) -> Option<RowId> {
-        Some(self.owners.get(address)).filter(|row| *row != NO_ROW)
-    }
-
-    /// The row that owns each address, or [`NO_ROW`].
-    pub fn owners(&self) -> &Ranges<RowId> {
-        &self.owners
+        self.rows.owner(address)
     }
 
     /// The narrowest row that holds the whole of `target`.
+    #[inline]
     pub fn covering(&self, target: IpNet) -> Option<RowId> {
-        std::iter::successors(self.owner(target.network()), |id| self.parents[*id as usize])
-            .find(|id| self.row(*id).prefix.prefix_len() <= target.prefix_len())
+        self.rows.covering(target)
     }
 
     /// The row that [`Self::covering`] names.
+    #[inline]
     pub fn row_around(&self, target: IpNet) -> Option<&Row> {
         self.covering(target).map(|id| self.row(id))
     }
 
-    pub(crate) fn chosen_place(&self, row: IpNet) -> Option<&Place> {
-        self.places.binary_search_by_key(&row, Place::row).ok().map(|at| &self.places[at])
-    }
-
     /// The rows whose prefixes lie inside `target` or equal it, each before those nested in it.
     pub fn inside(&self, target: IpNet) -> impl Iterator<Item = &Row> {
-        let target = target.trunc();
-        let first = self.rows.partition_point(|row| row.prefix < target);
-        self.rows[first..].iter().take_while(move |row| target.contains(&row.prefix))
+        self.rows.inside(target).map(|entry| entry.row())
     }
 
     /// A target's interior, which is worked out only once if the target holds many rows or ranges. Few targets can.
@@ -160,7 +146,8 @@ impl Customers {
     ) -> Interior {
         const FEW: usize = 32;
         let is_host = target.prefix_len() == target.max_prefix_len();
-        if is_host || self.inside(target).nth(FEW).is_none() && never_block.touching(target).len() <= FEW {
+        if is_host || self.rows.inside(target).nth(FEW).is_none() && never_block.touching(target).len() <= FEW
+        {
             return work_out();
         }
         let mut known = self.interiors.lock().expect("working one out does not panic");
@@ -169,51 +156,65 @@ impl Customers {
 
     /// Whether any of a network's addresses is a customer's.
     pub fn overlaps(&self, network: IpNet) -> bool {
-        self.covering(network).is_some() || self.inside(network).next().is_some()
+        self.covering(network).is_some() || self.rows.inside(network).next().is_some()
     }
 
     /// The names that have rows.
     pub fn names(&self) -> BTreeSet<&str> {
-        let runs = self.rows.chunk_by(|one, next| one.customer == next.customer);
-        runs.map(|run| &*run[0].customer).collect()
+        self.rows.names().collect()
     }
 
     pub fn has_customer(&self, name: &str) -> bool {
-        self.rows.iter().any(|row| row.customer == name)
+        self.rows.count_of(name) > 0
+    }
+
+    pub(crate) fn change_rows(&mut self, changes: RowChanges) {
+        if !changes.is_empty() {
+            self.rows.apply(changes);
+            self.interiors = Arc::default();
+        }
+    }
+
+    pub(crate) fn changes_since(&self, earlier: &Self) -> CustomerChanges {
+        CustomerChanges {
+            rows: self.rows.changes_since(&earlier.rows),
+            places: self.places.changes_since(&earlier.places),
+            recounts: self.recounts.changes_since(&earlier.recounts),
+            eras: self.eras.changes_since(&earlier.eras),
+            ids: self.ids.changes_since(&earlier.ids),
+        }
+    }
+
+    pub(crate) fn apply(&mut self, CustomerChanges { rows, places, recounts, eras, ids }: CustomerChanges) {
+        self.change_rows(rows);
+        self.places.apply(places);
+        self.recounts.apply(recounts);
+        self.eras.apply(eras);
+        self.ids.apply(ids);
     }
 }
 
-/// What is stored of [`Customers`].
-#[derive(Serialize, Deserialize)]
-struct Stored<'a> {
-    rows: Cow<'a, [Row]>,
-    places: Cow<'a, [Place]>,
-    recounts: Arc<Vec<Recount>>,
-    eras: Arc<Vec<crate::Era>>,
-    #[serde(default)]
-    ids: Arc<CustomerIds>,
+/// [`Customers`] are stored as their changes from none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CustomerChanges {
+    rows: RowChanges,
+    places: Changes<IpNet, Place>,
+    recounts: Changes<u64, Recount>,
+    eras: Changes<u64, Era>,
+    ids: Changes<Arc<str>, CustomerId>,
 }
 
 impl Serialize for Customers {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (rows, places) = (Cow::from(&self.rows), Cow::from(&self.places));
-        Stored {
-            rows,
-            places,
-            recounts: self.recounts.clone(),
-            eras: self.eras.clone(),
-            ids: self.ids.clone(),
-        }
-        .serialize(serializer)
+        self.changes_since(&Self::default()).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Customers {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Stored { rows, places, recounts, eras, ids } = Stored::deserialize(deserializer)?;
-        let mut places = places.into_owned();
-        places.sort_by_key(Place::row);
-        Ok(Self { places, recounts, eras, ids, ..rows.into_owned().into() })
+        let mut customers = Self::default();
+        customers.apply(CustomerChanges::deserialize(deserializer)?);
+        Ok(customers)
     }
 }
 
@@ -227,33 +228,16 @@ impl Eq for Customers {}
 
 impl From<Vec<Row>> for Customers {
     /// The rows' prefixes must be distinct. Their host bits are cleared.
-    fn from(mut rows: Vec<Row>) -> Self {
-        rows.shrink_to_fit();
-        rows.iter_mut().for_each(|row| row.prefix = row.prefix.trunc());
-        rows.sort_unstable_by_key(|row| row.prefix);
-        let owners = Ranges::longest_match(rows.iter().map(|row| row.prefix).zip(0..), NO_ROW);
-        let mut parents: Vec<Option<RowId>> = Vec::with_capacity(rows.len());
-        for (row, id) in rows.iter().zip(0..) {
-            let mut around = std::iter::successors(RowId::checked_sub(id, 1), |id| parents[*id as usize]);
-            parents.push(around.find(|id| rows[*id as usize].prefix.contains(&row.prefix)));
-        }
-        Self {
-            rows,
-            owners,
-            parents,
-            places: Vec::new(),
-            recounts: Arc::default(),
-            eras: Arc::default(),
-            ids: Arc::default(),
-            rowless: BTreeSet::new(),
-            interiors: Arc::default(),
-        }
+    fn from(rows: Vec<Row>) -> Self {
+        let mut customers = Self::default();
+        customers.change_rows(rows.into_iter().map(|row| (row.prefix, Some(row))).collect());
+        customers
     }
 }
 
 impl From<Customers> for Vec<Row> {
     fn from(customers: Customers) -> Self {
-        customers.rows
+        customers.rows.to_vec()
     }
 }
 
@@ -281,9 +265,8 @@ mod tests {
     }
 
     fn search(customers: &Customers, target: IpNet) -> Option<RowId> {
-        std::iter::successors(Some(target.trunc()), IpNet::supernet)
-            .find_map(|net| customers.rows.binary_search_by_key(&net, |row| row.prefix).ok())
-            .map(|index| index as RowId)
+        let mut rows = customers.rows().with_ids();
+        rows.rfind(|(row, _)| row.prefix.contains(&target)).map(|(_, id)| id)
     }
 
     #[test]

@@ -4,7 +4,6 @@
 //! restarted never knew those. So every plan carries this short history.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -13,7 +12,8 @@ use crate::{Epoch, Plan, ShardId};
 
 /// The longest that a collector keeps counts whose minute is not saved.
 pub const UNSAVED_FOR: Duration = Duration::from_secs(3600);
-const MOST_ERAS: usize = 1024;
+/// Twice that time has room for an era in each second.
+pub const MOST_ERAS: usize = 8192;
 
 /// Plans in a row, from each of which to the next no address moved.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,17 +26,17 @@ pub struct Era {
 
 impl Plan {
     /// Oldest first, and ending with its own.
-    pub fn eras(&self) -> impl Iterator<Item = Era> {
-        let told = self.customers.eras.iter().filter(|era| *era.versions.end() <= self.version);
+    pub fn eras(&self) -> impl DoubleEndedIterator<Item = Era> {
+        let told = self.customers.eras.values().filter(|era| *era.versions.end() <= self.version);
         // A first plan follows none, and a restored one has been given a new number.
-        let is_told = told.clone().any(|era| *era.versions.end() == self.version);
+        let is_told = told.clone().next_back().is_some_and(|era| *era.versions.end() == self.version);
         told.cloned().chain((!is_told).then(|| self.own_era()))
     }
 
     /// Itself as a restore numbers it. Counts that were made under its old number can still be saved.
     pub fn restored(&self, version: u64, from: Epoch) -> Self {
         let mut restored = Self { version, from, ..self.clone() };
-        restored.customers.eras = Arc::new(self.eras().collect());
+        restored.customers.eras = self.eras().map(|era| (*era.versions.start(), era)).collect();
         restored
     }
 
@@ -45,14 +45,20 @@ impl Plan {
     }
 
     pub(crate) fn follow_eras(&mut self, earlier: &Self) {
-        let mut eras = Vec::from_iter(earlier.eras());
-        match eras.last_mut().filter(|_| self.keeps_routes_of(earlier)) {
-            Some(last) => last.versions = *last.versions.start()..=self.version,
-            None => eras.push(self.own_era()),
+        let (mut eras, last) =
+            (earlier.customers.eras.clone(), earlier.eras().next_back().expect("it has its own"));
+        let first = *last.versions.start();
+        if self.keeps_routes_of(earlier) {
+            eras.insert(first, Era { versions: first..=self.version, ..last });
+        } else {
+            eras.insert(first, last);
+            eras.insert(self.version, self.own_era());
         }
         let needed_from = self.from - 2 * UNSAVED_FOR.as_secs() as Epoch;
-        let over = eras[1..].iter().take_while(|next| next.from < needed_from).count();
-        eras.drain(..over.max(eras.len().saturating_sub(MOST_ERAS)));
-        self.customers.eras = Arc::new(eras);
+        let over = eras.values().skip(1).take_while(|next| next.from < needed_from).count();
+        let over = eras.iter().take(over.max(eras.len().saturating_sub(MOST_ERAS)));
+        let over = over.map(|(first, _)| (*first, None)).collect();
+        eras.apply(over);
+        self.customers.eras = eras;
     }
 }

@@ -2,24 +2,25 @@
 
 use std::hash::{Hash, Hasher};
 use std::ops::{Deref, DerefMut};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
-/// A vector that keeps what has been worked out from it, until it is changed.
+/// A vector that keeps what has been worked out from it, until it is changed. Its copies share both.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct List<T> {
-    items: Vec<T>,
+    items: Arc<Vec<T>>,
     #[serde(skip)]
-    known: Box<Known>,
+    known: Arc<Known>,
 }
 
 #[derive(Clone, Debug, Default)]
 struct Known {
     digest: OnceLock<u64>,
+    print: OnceLock<u64>,
     outermost: OnceLock<Vec<IpNet>>,
 }
 
@@ -30,6 +31,12 @@ impl<T: Hash> List<T> {
             self.items.hash(&mut hasher);
             hasher.finish()
         })
+    }
+}
+
+impl<T: Serialize> List<T> {
+    pub(crate) fn print(&self) -> u64 {
+        *self.known.print.get_or_init(|| crate::print_of(&self.items))
     }
 }
 
@@ -56,7 +63,13 @@ pub fn touching(ranges: &[IpNet], target: IpNet) -> &[IpNet] {
 
 impl<T> From<Vec<T>> for List<T> {
     fn from(items: Vec<T>) -> Self {
-        Self { items, known: Box::default() }
+        Self { items: items.into(), known: Arc::default() }
+    }
+}
+
+impl<T, const N: usize> From<[T; N]> for List<T> {
+    fn from(items: [T; N]) -> Self {
+        Vec::from(items).into()
     }
 }
 
@@ -89,16 +102,16 @@ impl<T> Deref for List<T> {
     }
 }
 
-impl<T> DerefMut for List<T> {
+impl<T: Clone> DerefMut for List<T> {
     fn deref_mut(&mut self) -> &mut Vec<T> {
-        *self.known = Known::default();
-        &mut self.items
+        self.known = Arc::default();
+        Arc::make_mut(&mut self.items)
     }
 }
 
 impl<T: PartialEq> PartialEq for List<T> {
     fn eq(&self, other: &Self) -> bool {
-        self.items == other.items
+        Arc::ptr_eq(&self.items, &other.items) || self.items == other.items
     }
 }
 
@@ -116,6 +129,7 @@ mod tests {
 
     #[test]
     fn a_list_is_read_once_however_often_it_is_hashed_and_again_when_it_changes() {
+        #[derive(Clone)]
         struct Counted<'a>(&'a std::cell::Cell<u32>);
         impl Hash for Counted<'_> {
             fn hash<H: Hasher>(&self, _: &mut H) {

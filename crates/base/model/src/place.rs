@@ -4,13 +4,14 @@
 //! pieces, and each piece's hosts and subnets are counted and judged on that piece's shard.
 
 use std::collections::BTreeSet;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::ranges::{address_in, number};
 use crate::{ShardId, subnet_of};
 
 /// A row has at most two to this power of pieces.
@@ -20,7 +21,7 @@ const WIDE_LEN: u8 = 13;
 const WIDE_BITS: u8 = 8;
 
 /// The shards of one row.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Place {
     row: IpNet,
     /// The shard that judges every target which is wider than a piece.
@@ -102,10 +103,7 @@ impl Place {
         let shift = u32::from(self.row.max_prefix_len() - self.piece_len());
         (0..1_u128 << self.bits()).map(move |piece| {
             let first = number(self.row.network()) | piece.unbounded_shl(shift);
-            let first: IpAddr = match self.row {
-                IpNet::V4(_) => Ipv4Addr::from_bits(first as u32).into(),
-                IpNet::V6(_) => Ipv6Addr::from_bits(first).into(),
-            };
+            let first = address_in(self.row, first);
             (IpNet::new_assert(first, self.piece_len()), self.shard_at(first))
         })
     }
@@ -133,14 +131,6 @@ impl Place {
 /// The shard with the highest hash of a name, so that a new shard takes only its own share.
 pub(crate) fn home_by_hash(name: &str, shards: ShardId) -> ShardId {
     (0..shards).max_by_key(|shard| xxh3_64_with_seed(name.as_bytes(), u64::from(*shard))).unwrap_or(0)
-}
-
-#[inline]
-fn number(address: IpAddr) -> u128 {
-    match address {
-        IpAddr::V4(address) => address.to_bits().into(),
-        IpAddr::V6(address) => address.to_bits(),
-    }
 }
 
 #[cfg(test)]

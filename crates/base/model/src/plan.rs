@@ -3,14 +3,13 @@
 //! The controllers replicate plans and hand them out. A plan takes effect at a window boundary a few
 //! seconds after it is agreed, so each window is counted under exactly one.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Customers, Epoch, Limit, List, Percent, Place, Row, routers};
+use crate::{Customers, Epoch, Limit, List, Percent, Place, Row, RowChanges, RowsPrint, routers};
 
 /// A node's name, which its certificate carries.
 pub type NodeName = Arc<str>;
@@ -101,23 +100,25 @@ pub struct Plan {
     pub from: Epoch,
     pub customers: Customers,
     pub shards: ShardId,
-    pub members: Vec<Member>,
+    pub members: List<Member>,
     pub policy: Policy,
 }
 
 impl Plan {
     /// The shards that count a row.
     pub fn place(&self, row: &Row) -> Place {
-        self.chosen_place(row).cloned().unwrap_or_else(|| Place::by_hash(row.prefix, self.shards))
+        self.place_of(row.prefix)
     }
 
-    fn chosen_place(&self, row: &Row) -> Option<&Place> {
-        self.customers.chosen_place(row.prefix).filter(|place| place.fits(row.prefix, self.shards))
+    /// The same by the row's prefix.
+    pub fn place_of(&self, row: IpNet) -> Place {
+        let chosen = self.customers.places.get(&row).filter(|place| place.fits(row, self.shards));
+        chosen.cloned().unwrap_or_else(|| Place::by_hash(row, self.shards))
     }
 
     /// Whether the row with this prefix is cut into pieces.
     pub fn is_cut(&self, row: IpNet) -> bool {
-        self.customers.chosen_place(row).map_or(Place::is_cut_by_default(row, self.shards), Place::is_cut)
+        self.customers.places.get(&row).map_or(Place::is_cut_by_default(row, self.shards), Place::is_cut)
     }
 
     /// A row's home shard.
@@ -127,7 +128,7 @@ impl Plan {
 
     /// The shard that judges a target. `None` if no row covers it.
     pub fn shard_for(&self, target: IpNet) -> Option<ShardId> {
-        Some(self.place(self.customers.row_around(target)?).shard_of(target))
+        Some(self.place_of(self.customers.rows().around(target)?.prefix).shard_of(target))
     }
 
     /// The shard that judges a customer's total. It stays the same as the customer's rows change or move.
@@ -144,16 +145,19 @@ impl Plan {
 
     /// Gives these rows new places. The others keep theirs.
     pub fn move_rows(&mut self, places: impl IntoIterator<Item = Place>) {
-        let all = std::mem::take(&mut self.customers.places).into_iter().chain(places);
-        let by_row: BTreeMap<_, _> = all.map(|place| (place.row(), place)).collect();
-        self.customers.places = by_row.into_values().collect();
+        places.into_iter().for_each(|place| _ = self.customers.places.insert(place.row(), place));
+    }
+
+    /// Puts and removes some rows. The others keep their places.
+    pub fn change_rows(&mut self, changes: RowChanges) {
+        let removed = changes.owners().filter(|(_, owner)| owner.is_none());
+        removed.for_each(|(prefix, _)| _ = self.customers.places.remove(&prefix));
+        self.customers.change_rows(changes);
     }
 
     /// Keeps the places that `earlier` chose for the rows that remain. New shards take their share of them.
     pub fn inherit_places(&mut self, earlier: &Self) {
-        let remains = |place: &&Place| {
-            self.customers.inside(place.row()).next().is_some_and(|it| it.prefix == place.row())
-        };
+        let remains = |place: &&Place| self.customers.rows().get(place.row()).is_some();
         let inherit = |place: &Place| {
             let by_hash = Place::by_hash(place.row(), self.shards);
             match place.is_cut() {
@@ -163,45 +167,27 @@ impl Plan {
                 false => place.clone(),
             }
         };
-        self.customers.places = earlier.customers.places.iter().filter(remains).map(inherit).collect();
+        let places = earlier.customers.places.values().filter(remains).map(inherit);
+        self.customers.places = places.map(|place| (place.row(), place)).collect();
     }
 
     /// What decides which records count in which customers' rows, and which collectors they are expected from.
     pub fn counting(&self) -> impl PartialEq + Serialize {
-        let rows = self.customers.rows().iter().map(|row| (row.prefix, &row.customer));
         let collectors = self.with_role(Role::Collector).map(|member| &member.name);
-        (Vec::from_iter(rows), Vec::from_iter(collectors), &self.policy.exporters)
+        (RowsPrint::of(self), Vec::from_iter(collectors), &self.policy.exporters)
     }
 
     /// Whether every address that `earlier` counts stays on its shard under this plan.
     pub fn keeps_routes_of(&self, earlier: &Self) -> bool {
-        let stays = |prefix| match (earlier.customers.covering(prefix), self.customers.covering(prefix)) {
-            (None, _) => true,
-            (Some(_), None) => false,
-            (Some(was), Some(is)) => {
-                let (was, is) = (earlier.customers.row(was), self.customers.row(is));
-                let chosen = |plan| Self::chosen_place(plan, is);
-                (was.prefix == is.prefix && chosen(earlier) == chosen(self)) || {
-                    let (was, is) = (earlier.place(was), self.place(is));
-                    was == is || (!was.is_cut() && !is.is_cut() && was.home == is.home)
-                }
-            }
-        };
-        // A row that both have can move only by a place that was chosen for it.
-        let [was, is] = [earlier, self].map(|plan| plan.customers.rows());
-        let is_same = |(was, is): &(&Row, &Row)| was.prefix == is.prefix;
-        let head = was.iter().zip(is).take_while(is_same).count();
-        let tail = was[head..].iter().rev().zip(is[head..].iter().rev()).take_while(is_same).count();
-        let rows = [was, is].into_iter().flat_map(|rows| &rows[head..rows.len() - tail]);
-        let placed = earlier.customers.places.iter().chain(&self.customers.places).map(Place::row);
-        self.shards == earlier.shards && rows.map(|row| row.prefix).chain(placed).all(stays)
+        self.shards == earlier.shards && self.moved_since(earlier).is_empty()
     }
 
     /// About how many bytes it costs a controller, which has each name in its log and its snapshot too. The
     /// controllers decide by this, so it is the same on every machine.
     pub fn footprint(&self) -> usize {
         let Policy { never_block, trusted, exporters, .. } = &self.policy;
-        let rows = self.customers.rows().iter().map(|row| {
+        let rows = self.customers.rows().entries().map(|entry| {
+            let row = entry.cells();
             240 + 4 * row.customer.len()
                 + 32 * row.limits.by_class.len()
                 + 64 * row.limits.extras.iter().len()
@@ -228,21 +214,29 @@ impl Plan {
 }
 
 /// The plans that recent and coming windows use, oldest first. Never empty.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Plans {
-    earlier: Vec<Arc<Plan>>,
+    earlier: Arc<Vec<Arc<Plan>>>,
     newest: Arc<Plan>,
 }
 
 impl Plans {
     pub fn new(plan: Arc<Plan>) -> Self {
-        Self { earlier: Vec::new(), newest: plan }
+        Self { earlier: Arc::default(), newest: plan }
+    }
+
+    /// `None` if there are none.
+    pub fn of(oldest_first: impl IntoIterator<Item = Arc<Plan>>) -> Option<Self> {
+        let mut rest = oldest_first.into_iter();
+        let mut plans = Self::new(rest.next()?);
+        rest.for_each(|plan| plans.push(plan));
+        Some(plans)
     }
 
     /// Adds a plan, unless it is no newer than the newest.
     pub fn push(&mut self, plan: Arc<Plan>) {
         if plan.version > self.newest.version {
-            self.earlier.push(std::mem::replace(&mut self.newest, plan));
+            Arc::make_mut(&mut self.earlier).push(std::mem::replace(&mut self.newest, plan));
         }
     }
 
@@ -250,9 +244,13 @@ impl Plans {
         &self.newest
     }
 
+    pub fn oldest(&self) -> &Arc<Plan> {
+        self.earlier.first().unwrap_or(&self.newest)
+    }
+
     /// The plan under which a window is counted. The oldest plan also stands for the time before it.
     pub fn at(&self, epoch: Epoch) -> &Arc<Plan> {
-        self.iter().rfind(|plan| plan.from <= epoch).unwrap_or(self.earlier.first().unwrap_or(&self.newest))
+        self.iter().rfind(|plan| plan.from <= epoch).unwrap_or(self.oldest())
     }
 
     /// The plan with this version, while it is kept.
@@ -266,8 +264,12 @@ impl Plans {
 
     /// Forgets the plans that no window from `epoch` on uses.
     pub fn forget_before(&mut self, epoch: Epoch) {
-        let version = self.at(epoch).version;
-        self.earlier.retain(|plan| plan.version >= version);
+        self.keep_from(self.at(epoch).version);
+    }
+
+    /// Forgets the plans before this version, except the newest.
+    pub fn keep_from(&mut self, version: u64) {
+        Arc::make_mut(&mut self.earlier).retain(|plan| plan.version >= version);
     }
 }
 
@@ -287,7 +289,14 @@ mod tests {
             escalation: Default::default(),
         };
         let customers = rows.iter().map(row).collect::<Vec<_>>().into();
-        Plan { version: 1, from: 0, customers, shards, members: Vec::new(), policy: Policy::default() }
+        Plan {
+            version: 1,
+            from: 0,
+            customers,
+            shards,
+            members: Default::default(),
+            policy: Policy::default(),
+        }
     }
 
     fn places(plan: &Plan) -> Vec<Place> {

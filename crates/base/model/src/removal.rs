@@ -23,8 +23,10 @@ impl LargeRemoval {
     /// A row that is renamed, split or merged into a wider one still has an owner for every address.
     pub fn between(old: &Customers, new: &Customers) -> Option<Self> {
         // An owner changes only where some row begins or has just ended.
-        let borders =
-            old.rows().iter().chain(new.rows()).flat_map(|row| [row.prefix.network(), after(row.prefix)]);
+        let changed = crate::regions(new.rows().differing(old.rows()).map(|(prefix, _)| prefix));
+        let rows =
+            changed.iter().flat_map(|region| old.rows().inside(*region).chain(new.rows().inside(*region)));
+        let borders = rows.flat_map(|row| [row.prefix.network(), after(row.prefix)]);
         let bereft: BTreeSet<_> =
             borders.filter(|at| new.owner(*at).is_none()).filter_map(|at| old.owner(at)).collect();
         let (rows, of) = (bereft.len(), old.rows().len());

@@ -12,10 +12,7 @@ pub struct RowsPrint(u64);
 
 impl RowsPrint {
     pub fn of(plan: &Plan) -> Self {
-        plan.customers
-            .rows()
-            .iter()
-            .fold(Self::default(), |print, row| print.toggled(&row.customer, row.prefix))
+        plan.customers.rows().ownership
     }
 
     /// With a row that it lacked, or without one that it had.

@@ -184,11 +184,10 @@ impl Downlink {
         self.env.net.set_members(members, 0);
     }
 
-    /// Asks the replicas for the plan that follows version `held`, and returns it once two have sent the same, or one has
-    /// sent what is `expected`.
-    pub fn poll_missed_plan(&mut self, held: u64, expected: Option<Arc<Plan>>) -> Option<Arc<Plan>> {
-        self.missed.expected = expected;
-        self.missed.poll(held, &self.env, &self.roster)
+    /// Asks the replicas for the plan that follows one, and returns it once two have sent the same. Or asks them for that
+    /// plan itself, which one replica can confirm.
+    pub fn poll_missed_plan(&mut self, held: &Arc<Plan>, confirms: bool) -> Option<Arc<Plan>> {
+        self.missed.poll(held, confirms, &self.env, &self.roster)
     }
 
     /// Whether an enforcer waits for its first plan, while this controller has none to hand out.
@@ -344,10 +343,10 @@ impl Downlink {
             ToController::Revoked(digests) => {
                 drop(self.roster.witnesses.lock().unwrap().insert(from.name, digests))
             }
-            ToController::WantPlanAfter(_) => {}
-            ToController::WantPlan(digest) => {
-                if let Some(frame) = self.publisher.frame(digest) {
-                    self.env.net.send_bulk(&from.name, frame);
+            ToController::WantPlanAfter(..) => {}
+            ToController::WantPlans(held, _) => {
+                if let Some(frame) = self.publisher.frame(held) {
+                    self.env.net.send_bulk(&from.name, &frame);
                 }
             }
         }

@@ -41,7 +41,7 @@ pub mod seam {
     pub use crate::clock::Oscillator;
     pub use crate::disk::{Converter, Job, Replay, Step, Storage};
     pub use crate::net::{Admitted, Dial, Dialling, Lobby, Mesh, Proof, Task, Verified};
-    pub use crate::plans::encode as encode_plan;
+    pub use crate::plans::{Steps, encode as encode_plan};
 }
 
 /// Everything that a role may touch outside itself.

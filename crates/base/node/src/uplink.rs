@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{NodeName, Plan, Plans, Role};
+use floodwall_model::{NodeName, Plans, Role};
 use floodwall_wire::Message;
 use floodwall_wire::consensus::{Mark, Note, Testimony};
 use floodwall_wire::link::{FromController, PLAN_IN_FORCE, ToController, Undated};
@@ -76,9 +76,18 @@ impl Uplink {
     /// Only a collector waits for true time however long that takes: on a wrong clock, it would call windows
     /// complete that hold another second's records. The others have filters or saved minutes to serve.
     pub async fn start(env: Env) -> Self {
+        Self::start_with(Fetcher::open(&env, false).await, env).await
+    }
+
+    /// The same for a node that needs no plan but the newest.
+    pub async fn start_on_newest(env: Env) -> Self {
+        Self::start_with(Fetcher::open(&env, true).await, env).await
+    }
+
+    async fn start_with(fetcher: Fetcher, env: Env) -> Self {
         let reporter = Reporter::new(&env);
         let mut uplink = Self {
-            fetcher: Fetcher::open(&env).await,
+            fetcher,
             true_time: NodeTime::new(reporter.longest_round),
             reporter,
             relay: Relay::default(),
@@ -124,14 +133,6 @@ impl Uplink {
     /// The plans that a replica has promised to wait for. Each new one also comes as a message.
     pub fn awaited(&self) -> &AwaitedPlans {
         &self.awaited
-    }
-
-    /// Empties the customers in [`Self::plans`], for an enforcer that has taken what it needs from them.
-    pub fn forget_customers(&mut self) {
-        let Plan { version, from, shards, ref members, ref policy, .. } = **self.plans().newest();
-        let (customers, members, policy) = (Vec::new().into(), members.clone(), policy.clone());
-        self.plans = Some(Plans::new(Arc::new(Plan { version, from, customers, shards, members, policy })));
-        self.fetcher.forget();
     }
 
     /// The newest rule set, or `None` if no controller has sent one since this process started.
@@ -218,11 +219,11 @@ impl Uplink {
             Event::Message(peer, Message::Rules(update)) if self.env.me.role != Role::Enforcer => {
                 self.handle_rules(&peer.name, update);
             }
-            Event::Message(peer, Message::ToController(ToController::WantPlan(digest))) => {
-                self.relay.handle_want(&self.env.net, &peer.name, digest);
+            Event::Message(peer, Message::ToController(ToController::WantPlans(held, until))) => {
+                self.relay.handle_want(&self.env.net, &peer.name, held, until);
             }
-            Event::Message(peer, Message::ToController(ToController::WantPlanAfter(version))) => {
-                self.relay.handle_want_after(&self.env.net, &peer.name, version);
+            Event::Message(peer, Message::ToController(ToController::WantPlanAfter(version, held))) => {
+                self.relay.handle_want_after(&self.env.net, &peer.name, version, held);
             }
             Event::Message(peer, Message::WantVetoes(after)) => {
                 if let Some(rules) = self.rules.as_ref().filter(|rules| rules.version > after) {
@@ -327,6 +328,8 @@ impl Uplink {
             self.membership = Membership::default();
             self.ready.push_back(Input::Plans(plans.clone()));
             self.set_plans(plans);
+            // There may be more to ask for.
+            return self.poll_plans();
         }
         self.relay.update(&self.env.net, |plans| self.fetcher.is_offered(plans));
         self.reporter.seen.first_plan = self.fetcher.first_version;

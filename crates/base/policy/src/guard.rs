@@ -1,12 +1,11 @@
 //! An edge's own check of every filter.
 //!
-//! There are hundreds of enforcers, and each checks filters against every row. A [`Guard`] keeps only what that takes,
-//! which is a tenth of the plan.
+//! There are thousands of enforcers, and each checks filters against every row. A [`Guard`] reads the rows as the plan's
+//! table holds them, and so takes no memory of its own.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use floodwall_model::{Communities, Community, Filter, Manual, Mitigation, Plan, Policy, Reach, Threshold};
+use floodwall_model::{Community, Entry, Filter, Manual, Mitigation, Plan, Policy, Reach, Rows, Threshold};
 use ipnet::IpNet;
 
 use crate::{Forbidden, Terms, check_width, grounds, less, outermost, remainder, spared_ranges};
@@ -14,51 +13,38 @@ use crate::{Forbidden, Terms, check_width, grounds, less, outermost, remainder, 
 #[derive(Debug)]
 pub struct Guard {
     pub policy: Policy,
-    /// Sorted by prefix, as the plan has them.
-    rows: Box<[Row]>,
-    terms: Box<[Terms]>,
-    /// Of the rows that have any, by prefix.
-    communities: Box<[(IpNet, Communities)]>,
-}
-
-#[derive(Debug)]
-struct Row {
-    prefix: IpNet,
-    /// The narrowest other row that holds it, or else itself.
-    parent: u32,
-    customer: u32,
-    terms: u32,
+    rows: Rows,
     grounds: u32,
 }
 
+fn terms(row: &Entry) -> Terms {
+    Terms::of(row.cells())
+}
+
 impl Guard {
-    pub fn new(plan @ Plan { customers, policy, .. }: &Plan) -> Self {
-        let of_policy = grounds::of_policy(plan);
-        let (mut names, mut terms) = (HashMap::new(), HashMap::new());
-        let rows = customers.rows().iter().zip(0..).map(|(row, id)| Row {
-            prefix: row.prefix,
-            parent: row.prefix.supernet().and_then(|around| customers.covering(around)).unwrap_or(id),
-            customer: number(&mut names, row.customer.as_str()),
-            terms: number(&mut terms, Terms::of(row)),
-            grounds: grounds::of_row(of_policy, row),
-        });
-        let rows = rows.collect();
-        let mut terms: Vec<_> = terms.into_iter().collect();
-        terms.sort_unstable_by_key(|(_, number)| *number);
-        let communities =
-            customers.rows().iter().filter_map(|row| Some((row.prefix, row.limits.communities()?.clone())));
+    pub fn new(plan: &Plan) -> Self {
         Self {
-            policy: policy.clone(),
-            communities: communities.collect(),
-            rows,
-            terms: terms.into_iter().map(|(terms, _)| terms).collect(),
+            policy: plan.policy.clone(),
+            rows: plan.customers.rows().clone(),
+            grounds: grounds::of_policy(plan),
+        }
+    }
+
+    /// The widest prefixes that hold all that another guard judges otherwise.
+    pub fn differs_in(&self, other: &Self) -> Vec<IpNet> {
+        let rows = self.rows.differing(&other.rows).map(|(prefix, _)| prefix);
+        if self.policy == other.policy {
+            floodwall_model::regions(rows)
+        } else {
+            floodwall_model::EVERYWHERE.into()
         }
     }
 
     /// The same as [`grounds`](crate::grounds()) gives for the plan.
     pub fn grounds(&self, target: IpNet) -> u32 {
         let (row, inside) = self.rows_at(target);
-        row.map_or(0, |row| grounds::of_target(row.grounds, inside.map(|row| row.prefix)))
+        let of_row = row.map(|row| grounds::of_row(self.grounds, row.cells()));
+        of_row.map_or(0, |row| grounds::of_target(row, inside.map(|row| row.prefix)))
     }
 
     /// The filter as the plan allows it, if that differs: sparing all that the plan spares, at a step that its row accepts.
@@ -66,9 +52,8 @@ impl Guard {
         let target = filter.target.trunc();
         let (row, inside) = self.rows_at(target);
         let row = row.ok_or(Forbidden::OutsideCustomers)?;
-        let terms = |row: &Row| self.terms[row.terms as usize];
         let others = inside
-            .filter(|inner| inner.customer != row.customer || terms(inner).accepts_less_than(terms(row)))
+            .filter(|inner| inner.customer() != row.customer() || terms(inner).accepts_less_than(terms(row)))
             .map(|inner| inner.prefix);
         check_width(&self.policy, target)?;
         let spared = spared_ranges(&self.policy, target, others).ok_or(Forbidden::Spared)?;
@@ -87,10 +72,10 @@ impl Guard {
     }
 
     /// A filter's orders, if they reach into spared ranges, kept out of other customers' and never-block ones.
-    fn correct_reach(&self, filter: &Filter, row: &Row) -> Option<Arc<Manual>> {
+    fn correct_reach(&self, filter: &Filter, row: &Entry) -> Option<Arc<Manual>> {
         let Reach { prefixes, matches } = filter.reach()?;
         let others =
-            self.rows_at(filter.target).1.filter(|it| it.customer != row.customer).map(|it| it.prefix);
+            self.rows_at(filter.target).1.filter(|it| it.customer() != row.customer()).map(|it| it.prefix);
         let spared =
             spared_ranges(&self.policy, filter.target, others).unwrap_or_else(|| vec![filter.target]);
         let reach = Some(Reach { prefixes: less(prefixes, &spared), matches: matches.clone() });
@@ -108,15 +93,13 @@ impl Guard {
     }
 
     fn consenting(&self, target: IpNet, spared: &[IpNet]) -> Vec<IpNet> {
-        let rows = self.rows_at(target).1.filter(|row| !self.terms[row.terms as usize].is_diverted());
+        let rows = self.rows_at(target).1.filter(|row| !terms(row).is_diverted());
         remainder(target, &outermost(rows.map(|row| row.prefix).chain(spared.iter().copied())))
     }
 
     /// Those of the narrowest row that holds a target.
     pub fn communities(&self, target: IpNet) -> &[Community] {
-        let row = (!self.communities.is_empty()).then(|| self.rows_at(target).0).flatten();
-        let place = row.and_then(|row| self.communities.binary_search_by_key(&row.prefix, |it| it.0).ok());
-        place.map_or(&[], |place| &self.communities[place].1)
+        self.rows.around(target).and_then(|row| row.cells().limits.communities()).map_or(&[], |all| all)
     }
 
     /// The prefixes of the rows that are narrower than a target and inside it.
@@ -126,13 +109,13 @@ impl Guard {
 
     /// Whether a route may divert a whole prefix: it holds no never-block address, and none whose row has not opted in.
     pub fn may_divert(&self, prefix: IpNet) -> bool {
-        let has_opted_in = |row: &Row| {
-            let terms = self.terms[row.terms as usize];
+        let has_opted_in = |row: &Entry| {
+            let terms = terms(row);
             terms.is_diverted() && !terms.alert_only
         };
         let (around, inside) = self.rows_at(prefix);
         let inside: Vec<_> = inside.collect();
-        let owns_none = |row: &Row| {
+        let owns_none = |row: &Entry| {
             let is_narrower = |inner: &IpNet| *inner != row.prefix && row.prefix.contains(inner);
             let narrower: Vec<_> = inside.iter().map(|inner| inner.prefix).filter(is_narrower).collect();
             remainder(if prefix.contains(&row.prefix) { row.prefix } else { prefix }, &narrower).is_empty()
@@ -142,18 +125,14 @@ impl Guard {
     }
 
     /// The narrowest row that holds a target, and the narrower ones inside it.
-    fn rows_at(&self, target: IpNet) -> (Option<&Row>, impl Iterator<Item = &Row>) {
-        let (before, after) = self.rows.split_at(self.rows.partition_point(|row| row.prefix <= target));
-        let parent = |row: &&Row| Some(&self.rows[row.parent as usize]).filter(|it| it.prefix != row.prefix);
-        let row = std::iter::successors(before.last(), parent).find(|row| row.prefix.contains(&target));
-        (row, after.iter().take_while(move |inner| target.contains(&inner.prefix)))
+    fn rows_at(&self, target: IpNet) -> (Option<&Entry>, impl Iterator<Item = &Entry>) {
+        let is_host = target.prefix_len() == target.max_prefix_len();
+        let inside = (!is_host).then(|| self.rows.inside(target)).into_iter().flatten();
+        (
+            self.rows.around(target),
+            inside.filter(move |inner| inner.prefix.prefix_len() > target.prefix_len()),
+        )
     }
-}
-
-/// Numbers distinct values from zero, in the order in which they come.
-fn number<T: Eq + std::hash::Hash>(numbers: &mut HashMap<T, u32>, value: T) -> u32 {
-    let next = numbers.len() as u32;
-    *numbers.entry(value).or_insert(next)
 }
 
 #[cfg(test)]
@@ -180,7 +159,14 @@ mod tests {
             escalation: Escalation { divert, ..Escalation::NONE },
         };
         let customers = rows.iter().map(row).collect::<Vec<_>>().into();
-        Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy: Policy::default() }
+        Plan {
+            version: 1,
+            from: 0,
+            customers,
+            shards: 1,
+            members: Default::default(),
+            policy: Policy::default(),
+        }
     }
 
     /// What an edge changes in a filter on a row with `divert`, around other rows.
@@ -235,7 +221,7 @@ mod tests {
             });
             let policy = Policy { never_block: never_block.into(), widest_v4: 24, ..Policy::default() };
             let customers = rows.collect::<Vec<_>>().into();
-            let plan = Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy };
+            let plan = Plan { version: 1, from: 0, customers, shards: 1, members: Default::default(), policy };
             let (classes, action, mitigation) = (ClassSet::ALL, Action::Drop, Mitigation::Blackhole);
             let asked = Filter { rule_id: "r".into(), target, classes, except: Vec::new(), action, mitigation, seniority: Default::default(), fingerprint: None, manual: None };
             let allowed = crate::permit(&plan, target).map(|it| it.filter("r".into(), classes.into(), Abilities::ALL));

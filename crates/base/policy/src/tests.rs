@@ -20,7 +20,7 @@ fn plan(inner: impl IntoIterator<Item = IpNet>, never_block: Vec<IpNet>) -> Plan
     };
     let customers = Vec::from_iter(inner.into_iter().chain([net("10.0.0.0/16")]).map(row)).into();
     let policy = Policy { never_block: never_block.into(), ..Policy::default() };
-    Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy }
+    Plan { version: 1, from: 0, customers, shards: 1, members: Default::default(), policy }
 }
 
 #[test]

@@ -13,10 +13,11 @@ pub enum ToController {
     Ping(Ping),
     /// Sent on connecting, and whenever it changes.
     Health(Health),
-    /// Asks for an offered plan.
-    WantPlan(PlanDigest),
-    /// From a controller that has no leader, to a replica: asks for the first plan after this version.
-    WantPlanAfter(u64),
+    /// Asks for what leads from the plan that a node holds to one that is offered.
+    WantPlans(Option<PlanDigest>, PlanId),
+    /// From a controller that has no leader, to a replica: asks for the first plan after this version. It holds the
+    /// plan with this digest.
+    WantPlanAfter(u64, PlanDigest),
     /// From a replica or a controller: the digests of the folder's tokens that it knows to be revoked, if there are any.
     /// It is sent on connecting, ahead of the health, and whenever there are more.
     Revoked(BTreeSet<String>),
@@ -26,9 +27,9 @@ pub enum ToController {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromController {
     Pong(Pong),
-    /// The plans in use, oldest first. Sent on connecting, and whenever they change.
+    /// The oldest and the newest of the plans in use. Sent on connecting, and whenever they change.
     Offer(Vec<PlanId>),
-    /// A plan in postcard form, compressed. It is decoded away from the event loop, because it may be large.
+    /// The answer to a request for plans. It is decoded away from the event loop, because it may be large.
     Plan(Bytes),
     /// The plan of this version lacks the enforcer, or see [`PLAN_IN_FORCE`] and [`SUCCEEDED`]. The transport gives
     /// this in place of a connection.
@@ -65,8 +66,9 @@ impl FolderTokens {
 /// A controller's signature on its offer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Voucher {
-    /// Each plan with the SHA-256 of its bytes, since a digest is easy to forge.
-    pub plans: Vec<(PlanId, [u8; 32])>,
+    pub offer: Vec<PlanId>,
+    /// The SHA-256 over those of its plans' bytes, since a digest is easy to forge.
+    pub root: [u8; 32],
     /// The controller draws it anew at each start.
     pub key: [u8; 32],
     pub signature: Vec<u8>,
@@ -116,7 +118,7 @@ pub struct Hearsay {
     pub age_us: i64,
 }
 
-/// The XXH3 hash of a plan's postcard form.
+/// See [`floodwall_model::Plan::digest`].
 pub type PlanDigest = u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

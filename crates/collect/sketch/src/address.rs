@@ -13,6 +13,8 @@ pub(crate) trait Address: Copy + Ord + Hash + Default {
     const SUBNET_BITS: u8;
 
     fn ip(self) -> IpAddr;
+    /// Of an address of its family.
+    fn of(address: IpAddr) -> Self;
     /// The number of its /24 or /48.
     fn subnet(self) -> u64;
     fn first_of(subnet: u64) -> Self;
@@ -31,6 +33,10 @@ impl Address for u32 {
 
     fn ip(self) -> IpAddr {
         Ipv4Addr::from_bits(self).into()
+    }
+
+    fn of(address: IpAddr) -> Self {
+        if let IpAddr::V4(address) = address { address.to_bits() } else { Self::MAX }
     }
 
     fn subnet(self) -> u64 {
@@ -72,6 +78,10 @@ impl Address for V6 {
     const FAMILY: usize = 1;
     const BITS: u8 = 128;
     const SUBNET_BITS: u8 = 48;
+
+    fn of(address: IpAddr) -> Self {
+        if let IpAddr::V6(address) = address { address } else { Ipv6Addr::from_bits(u128::MAX) }.into()
+    }
 
     fn ip(self) -> IpAddr {
         Ipv6Addr::from_bits(u128::from(self.0) << 64 | u128::from(self.1)).into()

@@ -44,18 +44,18 @@ impl Encode for Encoder {
         (unspent, spend): (Count, fn(u64) -> u64),
         out: &mut Vec<(ShardId, Sketch)>,
     ) -> Count {
-        self.routes.take_if(|routes| routes.plan != plan.version);
         let routes = self.routes.get_or_insert_with(|| Routes::of(plan));
+        routes.follow(plan);
         log.sort(&mut self.sorting);
-        let total = owned(&log.v4, &log.large, &routes.v4) + owned(&log.v6, &log.large, &routes.v6);
+        let total = owned(&log.v4, &log.large, routes) + owned(&log.v6, &log.large, routes);
         let allowance = unspent + total.map(|amount| amount / COLLECTOR_BOUND);
 
         self.writers.resize_with(plan.shards.into(), Writer::default);
         let units = log.units();
         self.writers.iter_mut().for_each(|writer| writer.set_units(units));
         let pass = Pass { large: &log.large, floor: allowance.map(spend) };
-        pass.write(&log.v4, &routes.v4, &mut self.writers);
-        pass.write(&log.v6, &routes.v6, &mut self.writers);
+        pass.write(&log.v4, routes, &mut self.writers);
+        pass.write(&log.v6, routes, &mut self.writers);
 
         let spent = self.writers.iter().fold(Count::ZERO, |most, writer| most.zip(writer.floor(), u64::max));
         for (shard, writer) in (0..).zip(&mut self.writers).filter(|(_, writer)| !writer.is_empty()) {
@@ -66,11 +66,11 @@ impl Encode for Encoder {
 }
 
 /// The sum of the sorted pieces that are for customers.
-fn owned<A: Address>(mut pieces: &[(A, Piece)], large: &[Count], mut routes: &[Route<A>]) -> Count {
+fn owned<A: Address>(mut pieces: &[(A, Piece)], large: &[Count], routes: &Routes) -> Count {
     let mut total = Count::ZERO;
     while let Some(&(host, _)) = pieces.first() {
-        let route = Route::seek(&mut routes, host);
-        let (run, rest) = pieces.split_at(through(pieces, route.last_alike));
+        let route = routes.at(host);
+        let (run, rest) = pieces.split_at(through(pieces, route.last));
         if route.shard.is_some() {
             total += run.iter().map(|(_, piece)| piece.count(large)).sum();
         }
@@ -113,12 +113,12 @@ struct Pass<'a> {
 
 impl Pass<'_> {
     /// The row that is at least as wide as a subnet has one counter there, however many narrower rows cut it up.
-    fn write<A: Address>(self, mut pieces: &[(A, Piece)], mut routes: &[Route<A>], writers: &mut [Writer]) {
+    fn write<A: Address>(self, mut pieces: &[(A, Piece)], routes: &Routes, writers: &mut [Writer]) {
         let (mut wide, mut narrow, mut listed) = <(Counter, Counter, ByClass)>::default();
         while let Some(&(first, _)) = pieces.first() {
             let (end, mut wide_shard) = (first.last_of_subnet(), None);
             while let Some(&(host, _)) = pieces.first().filter(|(host, _)| *host <= end) {
-                let Route { last, shard, prefix_len, .. } = Route::seek(&mut routes, host);
+                let Route { last, shard, prefix_len } = routes.at(host);
                 let Some(shard) = shard.map(usize::from) else {
                     pieces = &pieces[through(pieces, last)..];
                     continue;

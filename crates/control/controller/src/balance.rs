@@ -185,7 +185,10 @@ mod tests {
         };
         let rows: Vec<_> = records.iter().map(|(prefix, _)| *prefix).chain([net(wide)]).map(row).collect();
         let policy = Policy::default();
-        (Plan { version: 1, from: 0, customers: rows.into(), shards, members: Vec::new(), policy }, records)
+        (
+            Plan { version: 1, from: 0, customers: rows.into(), shards, members: Default::default(), policy },
+            records,
+        )
     }
 
     /// Gives a third of all records to the subnets of `pool`.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use floodwall_config::{CONFIG_FILE, Config, SourceFile};
 use floodwall_model::Plan;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::Xxh3;
 
 /// The plan that some files were edited from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,8 +131,8 @@ impl Draft {
     pub fn new(Files { plan, base, texts }: Files, route: Route) -> Self {
         let mut plan = Plan { version: 0, from: 0, ..plan };
         let rowless = std::mem::take(&mut plan.customers.rowless);
-        plan.customers.set_ids(Default::default());
-        let meaning = xxh3_64(&postcard::to_stdvec(&plan).expect("every plan has a postcard form"));
+        plan.customers.take_ids(&Default::default());
+        let meaning = plan.meaning();
         let digest = texts.as_ref().map_or(meaning, PackedTexts::digest);
         Self { plan, meaning, digest, base, route, rowless, texts, allows_removal: false }
     }

@@ -63,9 +63,9 @@ impl Holders {
                 Arc::make_mut(&mut self.reused_from).insert(name.clone(), *since);
             }
         }
-        let present = plan.customers.names().into_iter();
-        let ids = present.filter_map(|name| Some((name.into(), self.by_name.get(name)?.id))).collect();
-        plan.customers.set_ids(ids);
+        for name in Vec::from_iter(plan.customers.rows().names().map(String::from)) {
+            plan.customers.set_id(&name, self.by_name.get(&name).map(|it| it.id));
+        }
     }
 
     /// Gives a restored plan its ids. If the backup may be from before an upgrade, other customers may have inherited its

@@ -34,10 +34,8 @@ impl Missed {
     pub(crate) fn poll_plans(&mut self, own: &Plans, downlink: &mut Downlink) {
         let newest = self.or(own).newest().version;
         let needs_copy = self.confirmed.is_none() && downlink.has_planless_edge();
-        let expected = needs_copy.then(|| own.newest().clone());
-        let Some(plan) = downlink.poll_missed_plan(newest.saturating_sub(needs_copy.into()), expected) else {
-            return;
-        };
+        let plan = if needs_copy { own.newest() } else { self.or(own).newest() };
+        let Some(plan) = downlink.poll_missed_plan(plan, needs_copy) else { return };
         self.confirmed = Some(plan.version);
         downlink.lend_plan(plan.clone());
         if plan.version <= newest {

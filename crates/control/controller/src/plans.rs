@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use floodwall_config::{keeps_changes, split_download};
 use floodwall_keys::generation;
-use floodwall_model::{Epoch, Lineage, Member, NodeName, Place, Plan, Plans, Role, ShardId, Time};
+use floodwall_model::{Epoch, Lineage, List, Member, NodeName, Place, Plan, Plans, Role, ShardId, Time};
 use floodwall_wire::link::Undated;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,8 @@ use crate::tenure::{Tenure, newcomers_between};
 
 /// A plan is kept while a window this recent was counted under it.
 const KEEP_SECONDS: Epoch = 300;
+/// Old plans go together at such intervals, since the oldest that is kept must be encoded whole.
+const FORGET_EVERY: Epoch = 60;
 /// Every node holds the kept plans in memory. Beyond two plans, they may take this many bytes together.
 const MOST_KEPT_BYTES: usize = 360_000_000;
 /// A small plan counts as this many bytes, which bounds the number of kept plans too.
@@ -105,7 +107,7 @@ pub(crate) enum Found {
 pub(crate) type Retired = BTreeMap<NodeName, u32>;
 
 /// The members that a plan has once it follows another. Forced old files do not bring a revoked key back.
-pub fn members_after(before: &Plan, plan: &Plan) -> Vec<Member> {
+pub fn members_after(before: &Plan, plan: &Plan) -> List<Member> {
     let known = BTreeMap::from_iter(before.members.iter().map(|it| (&it.name, it.key_generation)));
     let follow = |it: &Member| Member {
         key_generation: generation::after(known.get(&it.name).copied().unwrap_or(0), it.key_generation),
@@ -412,7 +414,8 @@ impl Registry {
         if let Some(before) = self.newest() {
             plan.members = members_after(before, &plan);
             plan.inherit_places(before);
-            self.waiting.push(Waiting::new(plan, cause, at));
+            plan.customers.take_ids(&before.customers);
+            self.waiting.push(Waiting::new(plan.sharing(before), cause, at));
         } else {
             let names = plan.customers.names().into_iter().map(|name| (name.into(), 0)).collect();
             self.holders.give(&names, &mut plan, at);
@@ -447,7 +450,7 @@ impl Registry {
         }
         self.holders.give(&names, &mut plan, at);
         plans.push(plan.into());
-        plans.forget_before(at.epoch() - KEEP_SECONDS);
+        plans.forget_before((at.epoch() - KEEP_SECONDS).div_euclid(FORGET_EVERY) * FORGET_EVERY);
         names
     }
 

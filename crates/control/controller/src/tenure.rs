@@ -218,7 +218,14 @@ mod tests {
             escalation: Default::default(),
         };
         let customers = Vec::from_iter(rows.map(row)).into();
-        Plan { version: 0, from, customers, shards: 1, members: Vec::new(), policy: Policy::default() }
+        Plan {
+            version: 0,
+            from,
+            customers,
+            shards: 1,
+            members: Default::default(),
+            policy: Policy::default(),
+        }
     }
 
     /// Each customer has so many rows.

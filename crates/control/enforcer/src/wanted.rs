@@ -142,10 +142,15 @@ impl Wanted {
     }
 
     pub(crate) fn handle_plan(&mut self, plan: &Plan) {
+        let (was_retired, earlier) = (self.is_retired, self.guard.clone());
         self.follow_members(plan);
         (self.guard, self.plan) = (Guard::new(plan).into(), plan.version);
+        let changed = self.guard.differs_in(&earlier);
+        let is_due = |target: &IpNet| {
+            self.is_retired != was_retired || !policy::touching(&changed, *target).is_empty()
+        };
         let targets: Vec<_> =
-            self.committed.keys().chain(self.provisional.by_target.keys()).copied().collect();
+            self.committed.keys().chain(self.provisional.by_target.keys()).copied().filter(is_due).collect();
         targets.into_iter().for_each(|target| self.refresh(target));
         self.keep_budget();
     }

@@ -67,16 +67,20 @@ pub fn slow_limits(row: &Row, sampling_rate: u32) -> impl Iterator<Item = SlowLi
 }
 
 /// Those of all the rows. A customer's total comes only with the first of its rows.
-pub fn all_slow_limits(rows: &[Row], sampling_rate: u32) -> impl Iterator<Item = (&Row, SlowLimit)> {
+pub fn all_slow_limits<'a>(
+    rows: impl IntoIterator<Item = &'a Row>,
+    sampling_rate: u32,
+) -> impl Iterator<Item = (&'a Row, SlowLimit)> {
     let mut named = BTreeSet::new();
-    let all = rows.iter().flat_map(move |row| slow_limits(row, sampling_rate).map(move |slow| (row, slow)));
+    let all =
+        rows.into_iter().flat_map(move |row| slow_limits(row, sampling_rate).map(move |slow| (row, slow)));
     all.filter(move |(row, slow)| {
         !slow.name.starts_with("customer") || named.insert((&row.customer, slow.name.clone()))
     })
 }
 
 /// Names the slowest few limits of all the rows, and counts the rest.
-pub fn slowest_limits(rows: &[Row], sampling_rate: u32) -> Vec<String> {
+pub fn slowest_limits<'a>(rows: impl IntoIterator<Item = &'a Row>, sampling_rate: u32) -> Vec<String> {
     let mut count = 0;
     let all = all_slow_limits(rows, sampling_rate);
     let slowest =
@@ -142,15 +146,15 @@ pub fn warnings(config: &Config, plan: &Plan) -> Vec<String> {
 }
 
 /// Says how many rows have limits that never block.
-pub fn unchosen(rows: &[Row]) -> Option<String> {
-    let count = |has: fn(BuiltIn) -> bool| rows.iter().filter(|row| has(row.limits.built_in)).count();
+pub fn unchosen<'a>(rows: impl IntoIterator<Item = &'a Row> + Copy) -> Option<String> {
+    let count = |has: fn(BuiltIn) -> bool| rows.into_iter().filter(|row| has(row.limits.built_in)).count();
     let (some, all) = (count(|it| it != BuiltIn::NONE), count(|it| it == BuiltIn::ALL));
     (some > 0).then(|| {
         format!(
             "{some} of {} rows have a host, subnet or prefix limit that nobody chose, and {all} have no other; a flood \
              over such a limit raises an alert and is not blocked. Set them in the customer file or under [limits], \
              or let `floodwall suggest` learn them",
-            rows.len()
+            count(|_| true)
         )
     })
 }

@@ -1,6 +1,6 @@
 //! Today's plans, and a node's cache of them.
 
-use floodwall_model::Plan;
+use floodwall_model::{Plan, Row};
 use floodwall_node::seam::encode_plan;
 use redb::WriteTransaction;
 use serde::de::DeserializeOwned;
@@ -11,7 +11,12 @@ use crate::unchanged::same;
 use crate::v070::model as old;
 
 pub(crate) fn plan(old: &old::Plan) -> Plan {
-    same(old)
+    let old::Plan { version, from, shards, customers, members, policy } = old;
+    let rows = Vec::from_iter(customers.rows().chunks(1000).flat_map(|rows| same::<Vec<Row>>(&rows)));
+    let (version, from, shards, members, policy) = (*version, *from, *shards, same(members), same(policy));
+    let mut plan = Plan { version, from, customers: rows.into(), shards, members, policy };
+    plan.move_rows(same::<Vec<_>>(&customers.places));
+    plan.with_history(same(&customers.recounts), same(&customers.eras))
 }
 
 /// A plan is cached under the digest of its bytes. It gets the bytes that the controllers give it, so no node fetches it again.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ciborium::Value;
 use floodwall_controller::stored::{Hearing, Outcome, State};
 use floodwall_controller::{Draft, Entry, Route};
-use floodwall_model::Plan;
+use floodwall_model::{Plan, Plans};
 use floodwall_rules::Event;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -31,7 +31,7 @@ pub(crate) fn state(mut old: old::State) -> State {
     let registry = &old.registry;
     same(&fields! {
         registry: fields! {
-            plans: &registry.plans,
+            plans: registry.plans.as_ref().and_then(|all| Plans::of(all.iter().map(|it| plan(it).into()))),
             meaning: registry.meaning,
             edits: &registry.edits,
             ignored: &registry.ignored,

@@ -42,7 +42,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         config.secrets().check_tokens()?;
         config.check_hooks()?;
         if nodes.iter().all(|node| node.role != Role::Controller) {
-            return report(&args, &config.site_risks(), &[]);
+            return report(&args, &config.site_risks(), &Default::default());
         }
         floodwall_attacks::Atlas::new(config.geoip_paths()).check()?;
         let source = config.customers_source()?;
@@ -109,7 +109,7 @@ fn describe(
 }
 
 /// Only the bundles of controllers' hosts have customers.
-fn report(args: &Args, warnings: &[String], rows: &[Row]) -> Result<()> {
+fn report(args: &Args, warnings: &[String], rows: &floodwall_model::Rows) -> Result<()> {
     if args.json {
         let rows: Vec<_> = rows.iter().map(describe).collect();
         return output::json(&json!({ "warnings": warnings, "rows": rows }));

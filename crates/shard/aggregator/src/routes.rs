@@ -7,11 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use floodwall_model::{Epoch, Era, Plans, ShardId};
+use floodwall_model::{Epoch, Era, MOST_ERAS, Plans, ShardId};
 use floodwall_wire::routing::Versions;
-
-/// So many eras are remembered.
-const REMEMBERED: usize = 1024;
 
 /// By first version. Never empty.
 pub(crate) struct Routes(BTreeMap<u64, Era>);
@@ -24,14 +21,14 @@ impl Routes {
     }
 
     pub(crate) fn learn(&mut self, plans: &Plans) {
-        let own = plans.iter().filter_map(|plan| plan.eras().last());
+        let own = plans.iter().filter_map(|plan| plan.eras().next_back());
         for era in plans.newest().eras().chain(own) {
             let known = self.0.entry(*era.versions.start()).or_insert_with(|| era.clone());
             if known.versions.end() < era.versions.end() {
                 *known = era;
             }
         }
-        while self.0.len() > REMEMBERED {
+        while self.0.len() > MOST_ERAS {
             self.0.pop_first();
         }
     }

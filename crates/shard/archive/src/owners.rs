@@ -1,5 +1,6 @@
 //! Whose traffic a minute holds under each name.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use floodwall_model::{CustomerId, CustomerIds, Plan};
@@ -14,13 +15,13 @@ impl Owners {
     /// A name is nobody's unless those of the minute's plans that have it agree on its id.
     pub(crate) fn of(summary: &Summary, plans: &[Arc<Plan>]) -> Self {
         let plans = plans.chunk_by(|one, next| one.version == next.version).map(|run| &run[0].customers);
-        let plans = Vec::from_iter(plans.map(|customers| (customers, customers.names())));
         let id_of = |name| {
-            let mut ids =
-                plans.iter().filter(|(_, names)| names.contains(name)).map(|(it, _)| it.id_of(name));
+            let mut ids = plans.clone().filter(|it| it.has_customer(name)).map(|it| it.id_of(name));
             ids.next().filter(|first| ids.all(|id| id == *first)).unwrap_or(CustomerId::NOBODY)
         };
-        let ids = summary.rows().map(|(name, ..)| (name, id_of(name)));
+        let ids = BTreeSet::from_iter(summary.rows().map(|(name, ..)| name))
+            .into_iter()
+            .map(|name| (name, id_of(name)));
         Self(ids.filter(|(_, id)| *id != CustomerId::INHERITED).map(|(name, id)| (name.into(), id)).collect())
     }
 

@@ -170,7 +170,8 @@ mod tests {
             escalation: Default::default(),
         };
         let (customers, policy) = (vec![row].into(), Policy::default());
-        let plan = Arc::new(Plan { version: 1, from: 0, customers, shards, members: Vec::new(), policy });
+        let plan =
+            Arc::new(Plan { version: 1, from: 0, customers, shards, members: Default::default(), policy });
         let mut sketcher = Sketcher::new(Plans::new(plan.clone()));
         sketcher.add(&Sample {
             dst: [10, 0, 0, 1].into(),

@@ -23,7 +23,7 @@ const NAMES: [&str; 3] = ["a", "b", "c"];
 
 pub(crate) fn plan(retention_days: u32) -> Arc<Plan> {
     let (customers, policy) = (Vec::new().into(), Policy { retention_days, ..Policy::default() });
-    Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy }.into()
+    Plan { version: 1, from: 0, customers, shards: 1, members: Default::default(), policy }.into()
 }
 
 fn value(start: Epoch) -> bytes::Bytes {

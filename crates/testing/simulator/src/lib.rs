@@ -92,7 +92,7 @@ fn runtime(seed: u64) -> tokio::runtime::Runtime {
 }
 
 async fn play(script: &Script, mut rng: StdRng, stage: impl FnOnce(&mut Nemesis, &Script)) -> Record {
-    let world = World::new(rng.random(), script.plan.members.clone());
+    let world = World::new(rng.random(), script.plan.members.to_vec());
     tracing::info!("{script}");
     sleep(Duration::from_millis(script.boot.ms_since(world.now()) as u64)).await;
 

@@ -296,7 +296,8 @@ impl Nemesis {
                 self.plan.customers = rows.into();
                 if *add_shard {
                     replicas(self.plan.shards).into_iter().for_each(|member| cluster.add(member));
-                    (self.plan.shards, self.plan.members) = (self.plan.shards + 1, cluster.members.clone());
+                    (self.plan.shards, self.plan.members) =
+                        (self.plan.shards + 1, cluster.members.clone().into());
                 }
                 self.next_reload = Some(cluster.world.now());
             }

@@ -98,7 +98,7 @@ fn play(script: &Script) -> Vec<Played> {
 fn play_with(script: &Script, mut disturb: impl FnMut(&mut Cluster, Time)) -> Vec<Played> {
     let seed = script.traffic.scenario().seed;
     let record = runtime(seed).block_on(async {
-        let world = floodwall_fakes::World::new(seed, script.plan.members.clone());
+        let world = floodwall_fakes::World::new(seed, script.plan.members.to_vec());
         let mut cluster = Cluster::new(world.clone(), &script.plan);
         script.plan.members.iter().for_each(|member| cluster.set_running(&member.name, true));
         let mut routers = Routers::new(script, StdRng::seed_from_u64(seed));

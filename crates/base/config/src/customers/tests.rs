@@ -37,7 +37,7 @@ fn optional_columns_set_class_limits_and_policy() {
     let text = "customer,prefix,udp_bps,syn_pps,action,alert_only,blackhole,Account manager\n\
                 #1 Hosting,198.18.0.7,1G,50k,rate-limit 100M,TRUE,yes,call first\n# a comment, with a comma\n";
     let customers = read(text).unwrap();
-    let [row] = customers.rows() else { panic!("{customers:?}") };
+    let [row] = &customers.rows().to_vec()[..] else { panic!("{customers:?}") };
     let udp =
         ClassLimit { classes: Protocol::Udp.classes(), limit: Limit { pps: UNLIMITED, bps: 1_000_000_000 } };
     let syn = ClassLimit { classes: Class::Syn.into(), limit: Limit { pps: 50_000, bps: UNLIMITED } };

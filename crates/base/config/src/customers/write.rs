@@ -54,14 +54,14 @@ pub fn settings_of(row: &Row) -> Vec<(String, String)> {
 }
 
 /// The rows as CSV, with every limit that somebody chose spelled out.
-pub fn write_customers(rows: &[Row]) -> String {
+pub fn write_customers<'a>(rows: impl IntoIterator<Item = &'a Row> + Copy) -> String {
     let mut headings = vec!["customer".to_owned(), "prefix".into()];
-    for (heading, cell) in rows.iter().flat_map(settings_of) {
+    for (heading, cell) in rows.into_iter().flat_map(settings_of) {
         if !cell.is_empty() && !headings.contains(&heading) {
             headings.push(heading);
         }
     }
-    let records = rows.iter().map(|row| {
+    let records = rows.into_iter().map(|row| {
         let mut settings = HashMap::<_, _>::from_iter(settings_of(row));
         let cells = headings[2..].iter().map(|heading| settings.remove(heading).unwrap_or_default());
         [name_cell(&row.customer), row.prefix.to_string()].into_iter().chain(cells).collect()

@@ -1,123 +1,138 @@
 //! A value for every address, kept as disjoint ranges.
 //!
-//! Collectors and aggregators ask about millions of addresses a second, with caches that are cold at every tick.
+//! Collectors and aggregators ask about millions of addresses a second, with caches that are cold at every tick. The
+//! ranges lie in pages by address, which copies share. So new values for a prefix cost only the pages that it touches.
 
 mod v4;
 mod v6;
 
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 
-use ipnet::IpNet;
-use prefetch_index::prefetch_index;
+use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 
-/// Ranges are numbered from zero, those of IPv4 first.
+/// All addresses.
+pub const EVERYWHERE: [IpNet; 2] = [
+    IpNet::V4(Ipv4Net::new_assert(Ipv4Addr::UNSPECIFIED, 0)),
+    IpNet::V6(Ipv6Net::new_assert(Ipv6Addr::UNSPECIFIED, 0)),
+];
+
+/// The first address of each range as a number, in order, and its value.
+pub(crate) type Runs<V> = Vec<(u128, V)>;
+
 #[derive(Clone, Debug)]
 pub struct Ranges<V> {
-    v4: Arc<v4::Index>,
-    v6: Arc<v6::Index>,
-    first_v6: usize,
-    values: Vec<V>,
+    v4: Arc<v4::Index<V>>,
+    v6: Arc<v6::Index<V>>,
 }
 
-impl<V: Copy> Ranges<V> {
-    /// Gives each address the value of its longest match, or else `outside`. The prefixes must be sorted.
-    pub(crate) fn longest_match(prefixes: impl Iterator<Item = (IpNet, V)>, outside: V) -> Self {
-        let (mut v4, mut v6) = (Vec::new(), Vec::new());
-        for (prefix, value) in prefixes {
-            match prefix {
-                IpNet::V4(net) => {
-                    v4.push((net.network().to_bits(), net.broadcast().to_bits().checked_add(1), value))
-                }
-                IpNet::V6(net) => {
-                    v6.push((net.network().to_bits(), net.broadcast().to_bits().checked_add(1), value))
-                }
-            }
+impl<V: Copy + PartialEq> Ranges<V> {
+    /// Gives every address one value.
+    pub fn new(value: V) -> Self {
+        Self { v4: v4::Index::new(value).into(), v6: v6::Index::new(value).into() }
+    }
+
+    /// Gives a region's addresses new values. The first run begins where the region does.
+    pub(crate) fn paint(&mut self, region: IpNet, runs: &[(u128, V)]) {
+        let last = number(region.broadcast());
+        match region {
+            IpNet::V4(_) => Arc::make_mut(&mut self.v4).paint(runs, last),
+            IpNet::V6(_) => Arc::make_mut(&mut self.v6).paint(runs, last),
         }
-        let ((v4, mut values), v6) = (v4::Index::new(&flatten(v4, outside)), flatten(v6, outside));
-        let (first_v6, starts) = (values.len(), v6.iter().map(|(start, _)| *start).collect());
-        values.extend(v6.iter().map(|(_, value)| *value));
-        Self { v4: Arc::new(v4), v6: Arc::new(v6::Index { starts }), first_v6, values }
-    }
-
-    /// The same ranges with other values. `each` is called in order of the ranges' numbers.
-    pub fn map<W>(&self, each: impl FnMut(V) -> W) -> Ranges<W> {
-        let values = self.values.iter().copied().map(each).collect();
-        Ranges { v4: self.v4.clone(), v6: self.v6.clone(), first_v6: self.first_v6, values }
-    }
-
-    /// By the number of each range.
-    pub fn values(&self) -> &[V] {
-        &self.values
     }
 
     #[inline]
     pub fn get(&self, address: IpAddr) -> V {
-        self.values[match address {
-            IpAddr::V4(address) => self.v4.number(address.to_bits()) as usize,
-            IpAddr::V6(address) => self.first_v6 + self.v6.numbers([address.to_bits()])[0],
-        }]
+        match address {
+            IpAddr::V4(address) => self.v4.span(address.to_bits()).0,
+            IpAddr::V6(address) => self.v6.span(address.to_bits()).0,
+        }
     }
 
-    /// The first address of a range, if it is one of IPv6.
-    pub fn v6_start(&self, range: u32) -> Option<Ipv6Addr> {
-        Some(Ipv6Addr::from_bits(self.v6.starts[(range as usize).checked_sub(self.first_v6)?]))
-    }
-
-    /// Replaces `found` with the value at each item's address, and the number of its range. The addresses must all
-    /// be of one family.
+    /// An address's value, and an address up to which all have that. It is at least the last such address of its subnet.
     #[inline]
-    pub fn find<T>(&self, items: &[T], address: impl Fn(&T) -> IpAddr, found: &mut Vec<(V, u32)>) {
-        let bits = |item| match address(item) {
-            IpAddr::V4(address) => address.to_bits().into(),
-            IpAddr::V6(address) => address.to_bits(),
-        };
-        let later = |number: usize| {
-            prefetch_index(&self.values, number);
-            (self.values[0], number as u32)
-        };
-        found.clear();
-        if items.first().is_some_and(|item| address(item).is_ipv4()) {
-            found.extend(items.iter().map(|item| later(self.v4.number(bits(item) as u32) as usize)));
-        } else {
-            for items in items.chunks(v6::LANES) {
-                let lanes: [_; v6::LANES] = std::array::from_fn(|at| items.get(at).map_or(0, bits));
-                let numbers = self.v6.numbers(lanes);
-                found.extend(numbers[..items.len()].iter().map(|number| later(self.first_v6 + number)));
+    pub fn span(&self, address: IpAddr) -> (V, IpAddr) {
+        match address {
+            IpAddr::V4(address) => {
+                let (value, last) = self.v4.span(address.to_bits());
+                (value, Ipv4Addr::from_bits(last).into())
+            }
+            IpAddr::V6(address) => {
+                let (value, last) = self.v6.span(address.to_bits());
+                (value, Ipv6Addr::from_bits(last).into())
             }
         }
-        found.iter_mut().for_each(|(value, number)| *value = self.values[*number as usize]);
+    }
+
+    /// Replaces `found` with the value at each item's address. The addresses must all be of one family. The searches go in
+    /// step, so that their cache misses overlap, and each keeps its place in the number beside its value.
+    #[inline]
+    pub fn find<T>(&self, items: &[T], address: impl Fn(&T) -> IpAddr, found: &mut Vec<(V, u32)>) {
+        found.clear();
+        let bits = items.iter().map(|item| number(address(item)));
+        if items.first().is_some_and(|item| address(item).is_ipv4()) {
+            self.v4.find(bits.map(|bits| bits as u32), found);
+        } else {
+            self.v6.find(bits, found);
+        }
     }
 }
 
-/// Turns nested prefixes into the start and the value of each range, from zero up. A prefix is its first address
-/// and the one after its last, and the widest come first.
-fn flatten<K: Copy + Default + Ord, V: Copy>(prefixes: Vec<(K, Option<K>, V)>, outside: V) -> Vec<(K, V)> {
-    let mut ranges = vec![(K::default(), outside)];
+#[inline]
+pub(crate) fn number(address: IpAddr) -> u128 {
+    match address {
+        IpAddr::V4(address) => address.to_bits().into(),
+        IpAddr::V6(address) => address.to_bits(),
+    }
+}
+
+/// The address of a region's family with this number.
+pub(crate) fn address_in(region: IpNet, number: u128) -> IpAddr {
+    match region {
+        IpNet::V4(_) => Ipv4Addr::from_bits(number as u32).into(),
+        IpNet::V6(_) => Ipv6Addr::from_bits(number).into(),
+    }
+}
+
+/// Turns the nested prefixes inside a region into runs, each with the value of its longest match. They must be sorted.
+pub(crate) fn flatten<V: Copy>(
+    region: IpNet,
+    prefixes: impl Iterator<Item = (IpNet, V)>,
+    outside: V,
+) -> Runs<V> {
+    let (mut runs, last) = (vec![(number(region.network()), outside)], number(region.broadcast()));
     let mut begin = |start, value| {
-        ranges.pop_if(|(last, _)| *last == start);
-        ranges.push((start, value));
+        runs.pop_if(|(latest, _)| *latest == start);
+        runs.push((start, value));
     };
-    let mut enclosing: Vec<(Option<K>, V)> = Vec::new();
-    for next in prefixes.into_iter().map(Some).chain([None]) {
-        while let Some(&(Some(end), _)) = enclosing.last()
-            && next.is_none_or(|(start, ..)| end <= start)
-        {
-            enclosing.pop();
-            begin(end, enclosing.last().map_or(outside, |(_, value)| *value));
+    let mut enclosing: Vec<(u128, V)> = Vec::new();
+    for next in prefixes.map(Some).chain([None]) {
+        let until = next.map_or(last, |(prefix, _)| number(prefix.network()));
+        while let Some((end, _)) = enclosing.pop_if(|(end, _)| *end < until) {
+            begin(end + 1, enclosing.last().map_or(outside, |(_, value)| *value));
         }
-        if let Some((start, end, value)) = next {
-            begin(start, value);
-            enclosing.push((end, value));
+        if let Some((prefix, value)) = next {
+            begin(until, value);
+            enclosing.push((number(prefix.broadcast()), value));
         }
     }
-    ranges
+    runs
+}
+
+/// Some runs that end at `end`, with others painted over them up to `last`. Neighbours with one value are joined.
+fn splice<V: Copy + PartialEq>(old: &[(u128, V)], end: u128, new: &[(u128, V)], last: u128) -> Runs<V> {
+    let before = &old[..old.partition_point(|(start, _)| *start < new[0].0)];
+    let (through, after) =
+        old.split_at(old.partition_point(|(start, _)| *start <= last.saturating_add(1).min(end)));
+    let resumed = through.last().filter(|_| last < end).map(|(_, value)| (last + 1, *value));
+    let mut runs = [before, new, resumed.as_slice(), after].concat();
+    runs.dedup_by(|later, earlier| later.1 == earlier.1);
+    runs
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-    use std::net::Ipv4Addr;
+    use std::collections::BTreeMap;
 
     use proptest::prelude::*;
 
@@ -132,31 +147,38 @@ mod tests {
 
     proptest! {
         #[test]
-        fn every_address_at_a_prefixs_edge_gets_its_longest_match(
-            nets in prop::collection::vec((address(), prop_oneof![0..=32u8, Just(32)]), 0..80),
+        fn every_address_at_a_prefixs_edge_gets_its_longest_match_whether_painted_whole_or_in_parts(
+            nets in prop::collection::vec((address(), prop_oneof![0..=32u8, Just(32)], 1..6u8), 0..80),
             is_v6: bool,
         ) {
             let widen = |bits: u32| match is_v6 {
                 true => IpAddr::from(Ipv6Addr::from_bits(u128::from(bits) << 96)),
                 false => Ipv4Addr::from_bits(bits).into(),
             };
-            let edges = nets.iter().flat_map(|&(bits, length)| {
+            let edges = nets.iter().flat_map(|&(bits, length, _)| {
                 let host = u32::MAX.checked_shr(length.into()).unwrap_or(0);
                 [(bits & !host).wrapping_sub(1), bits & !host, bits, bits | host, (bits | host).wrapping_add(1)]
             });
             let (edges, mut found): (Vec<_>, _) = (edges.map(widen).collect(), Vec::new());
-            let nets: BTreeSet<_> = nets.iter().map(|(bits, length)| IpNet::new_assert(widen(*bits), *length).trunc()).collect();
-            let ranges = Ranges::longest_match(nets.iter().map(|net| (*net, Some(*net))), None);
-            ranges.find(&edges, |address| *address, &mut found);
-            prop_assert_eq!(found.len(), edges.len());
-            let mut by_number = Vec::new();
-            ranges.map(|value| by_number.push(value));
-            for (address, (value, range)) in edges.into_iter().zip(found) {
-                let longest = nets.iter().copied().filter(|net| net.contains(&address)).max_by_key(IpNet::prefix_len);
-                prop_assert_eq!([value, ranges.get(address), by_number[range as usize]], [longest; 3]);
-                let start = ranges.v6_start(range).map(IpAddr::V6);
-                prop_assert_eq!(start.is_some(), is_v6);
-                prop_assert!(start.is_none_or(|start| start <= address && ranges.get(start) == longest));
+            let (mut all, mut whole, mut in_parts) = (BTreeMap::new(), Ranges::new(0), Ranges::new(0));
+            let longest = |all: &BTreeMap<IpNet, u8>, net: IpNet| all.iter().rfind(|it| it.0.contains(&net)).map_or(0, |it| *it.1);
+            for (bits, length, value) in nets {
+                let region = IpNet::new_assert(widen(bits), length).trunc();
+                all.insert(region, value);
+                let inside = all.iter().filter(|it| region.contains(it.0)).map(|(net, value)| (*net, *value));
+                in_parts.paint(region, &flatten(region, inside, 0));
+            }
+            let everywhere = EVERYWHERE[usize::from(is_v6)];
+            whole.paint(everywhere, &flatten(everywhere, all.clone().into_iter(), 0));
+            for ranges in [whole, in_parts] {
+                ranges.find(&edges, |address| *address, &mut found);
+                prop_assert_eq!(found.len(), edges.len());
+                for (address, (value, _)) in edges.iter().zip(&found) {
+                    let (spanned, last) = ranges.span(*address);
+                    prop_assert_eq!([*value, ranges.get(*address), spanned], [longest(&all, (*address).into()); 3]);
+                    let mut within = edges.iter().chain([&last]).filter(|it| (address..=&last).contains(it));
+                    prop_assert!(last >= *address && within.all(|it| ranges.get(*it) == spanned));
+                }
             }
         }
     }

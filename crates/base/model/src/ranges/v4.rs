@@ -1,95 +1,147 @@
 //! Finds an IPv4 address's range with no search and no branch.
 //!
-//! Three small tables lead from the address to its /24. There the last octets of that subnet's ranges lie side by
-//! side, and one vector comparison finds the first that is not below the address's. A stretch of addresses with
-//! one value shares its nodes, so the size follows the number of ranges.
+//! Its first two octets lead to a page, and the third to its /24 there. The last octets of that subnet's ranges lie side by
+//! side, and one vector comparison finds the first that is not below the address's. A stretch of addresses with one value
+//! shares its pages, so the size follows the number of ranges.
 
+use std::sync::Arc;
+
+use prefetch_index::prefetch_index;
 use wide::u8x16;
 
-/// The bits that the first table reads, and each of the other two.
-const ROOT_BITS: u32 = 12;
-const NODE_BITS: u32 = 6;
-const VECTOR: usize = 16;
+use super::{Runs, splice};
 
-/// A range that crosses a subnet's edge can have several numbers.
+const VECTOR: usize = 16;
+const PAGE: u128 = 1 << 16;
+
+#[derive(Clone, Debug)]
+pub(super) struct Index<V>([Arc<[Arc<Page<V>>; 256]>; 256]);
+
+/// A /16. A range that crosses a subnet's edge can have several numbers.
 #[derive(Debug)]
-pub(super) struct Index {
-    /// A node is where its children start, above a bit that says whether it has 64 or one for all. The children of
-    /// the last level are the numbers of their subnets' first ranges.
-    nodes: Vec<u32>,
+#[repr(C)]
+struct Page<V> {
     /// Each range's last octet. A subnet's last is 255.
-    ends: Vec<u8>,
+    ends: Box<[u8]>,
+    values: Box<[V]>,
+    /// The number of each subnet's first range. Neighbours that have one value throughout have the same.
+    firsts: [u16; 256],
 }
 
-impl Index {
-    /// Takes the start and the value of each range, from zero up. Also returns the value for each number.
-    pub(super) fn new<V: Copy>(ranges: &[(u32, V)]) -> (Self, Vec<V>) {
-        let index = Self { nodes: vec![0; 1 << ROOT_BITS], ends: Vec::new() };
-        let mut builder = Builder { index, values: Vec::new(), ranges, uniform: [None; 3] };
-        builder.fill(0, 0, ROOT_BITS, 32 - ROOT_BITS);
-        builder.index.ends.extend([u8::MAX; VECTOR]);
-        (builder.index, builder.values)
+impl<V: Copy + PartialEq> Index<V> {
+    pub(super) fn new(value: V) -> Self {
+        let page = Arc::new(Page::new(&[(0, value)], 0));
+        let block = Arc::new(std::array::from_fn(|_| page.clone()));
+        Self(std::array::from_fn(|_| block.clone()))
     }
 
     #[inline(always)]
-    pub(super) fn number(&self, address: u32) -> u32 {
-        let child = |node: u32, shift: u32| {
-            self.nodes[((node >> 1) + (address >> shift) % (1 << NODE_BITS) * (node & 1)) as usize]
-        };
-        let root = self.nodes[(address >> (32 - ROOT_BITS)) as usize];
-        let (mut first, octet) = (child(child(root, 8 + NODE_BITS), 8), u8x16::splat(address as u8));
-        loop {
-            let ends =
-                u8x16::from_array(*self.ends[first as usize..].first_chunk().expect("the ends are padded"));
-            match ends.max(octet).simd_eq(ends).to_bitmask() {
-                0 => first += VECTOR as u32,
-                reached => return first + reached.trailing_zeros(),
+    fn page(&self, address: u32) -> &Page<V> {
+        &self.0[(address >> 24) as usize][usize::from((address >> 16) as u8)]
+    }
+
+    #[inline(always)]
+    pub(super) fn span(&self, address: u32) -> (V, u32) {
+        let page = self.page(address);
+        let range = page.range(page.first(address), address);
+        let last = if page.values.len() == 1 { 0xffff } else { page.ends[range].into() };
+        (page.values[range], address & !0xff | last)
+    }
+
+    #[inline(always)]
+    pub(super) fn find(&self, addresses: impl Iterator<Item = u32> + Clone, found: &mut Vec<(V, u32)>) {
+        let blank = self.page(0).values[0];
+        found.extend(addresses.clone().map(|address| {
+            let (page, first) = (self.page(address), self.page(address).first(address));
+            prefetch_index(&page.ends, first);
+            prefetch_index(&page.values, first);
+            (blank, first as u32)
+        }));
+        for ((value, first), address) in found.iter_mut().zip(addresses) {
+            let page = self.page(address);
+            *value = page.values[page.range(*first as usize, address)];
+        }
+    }
+
+    /// Paints from the first run's start up to `last`, which make a prefix.
+    pub(super) fn paint(&mut self, mut runs: &[(u128, V)], last: u128) {
+        let first = runs[0].0;
+        if last - first < PAGE - 1 {
+            let start = first - first % PAGE;
+            let runs = splice(&self.page(first as u32).runs(start), start + PAGE - 1, runs, last);
+            return self.set(start, Page::new(&runs, start).into());
+        }
+        let mut even: Option<Arc<Page<V>>> = None;
+        for start in (first..last).step_by(PAGE as usize) {
+            runs = &runs[runs.partition_point(|(from, _)| *from <= start) - 1..];
+            let own = &runs[..runs.partition_point(|(from, _)| *from < start + PAGE)];
+            let is_even = |page: &Arc<Page<V>>| own.len() == 1 && *page.values == [own[0].1];
+            if is_even(&self.0[(start >> 24) as usize][usize::from((start >> 16) as u8)]) {
+                continue;
+            }
+            let page = even.take().filter(is_even).unwrap_or_else(|| Page::new(own, start).into());
+            even = Some(page.clone());
+            self.set(start, page);
+        }
+    }
+
+    fn set(&mut self, start: u128, page: Arc<Page<V>>) {
+        Arc::make_mut(&mut self.0[(start >> 24) as usize])[usize::from((start >> 16) as u8)] = page;
+    }
+}
+
+impl<V: Copy + PartialEq> Page<V> {
+    /// The first run holds the page's first address.
+    fn new(mut runs: &[(u128, V)], start: u128) -> Self {
+        let (mut ends, mut values, mut was_even) = (Vec::new(), Vec::new(), false);
+        let firsts = std::array::from_fn(|subnet| {
+            let from = start + 256 * subnet as u128;
+            while runs.get(1).is_some_and(|(next, _)| *next <= from) {
+                runs = &runs[1..];
+            }
+            let own = &runs[..runs.iter().take_while(|(next, _)| *next < from + 256).count()];
+            if !(std::mem::replace(&mut was_even, own.len() == 1)
+                && was_even
+                && values.last() == Some(&own[0].1))
+            {
+                values.extend(own.iter().map(|(_, value)| *value));
+                ends.extend(own[1..].iter().map(|(next, _)| (next - 1) as u8).chain([u8::MAX]));
+            }
+            (values.len() - own.len()) as u16
+        });
+        ends.extend([u8::MAX; VECTOR]);
+        Self { ends: ends.into(), values: values.into(), firsts }
+    }
+
+    fn runs(&self, start: u128) -> Runs<V> {
+        let mut runs = Vec::new();
+        for (subnet, first) in (0..).zip(self.firsts.map(usize::from)) {
+            let mut from = 0;
+            for (end, value) in self.ends[first..].iter().zip(&self.values[first..]) {
+                runs.push((start + 256 * subnet + from, *value));
+                from = u128::from(*end) + 1;
+                if *end == u8::MAX {
+                    break;
+                }
             }
         }
-    }
-}
-
-struct Builder<'a, V> {
-    index: Index,
-    values: Vec<V>,
-    /// From the one that holds the address reached.
-    ranges: &'a [(u32, V)],
-    /// For each level, the node of a stretch that lies wholly in the first of `ranges`.
-    uniform: [Option<u32>; 3],
-}
-
-impl<V: Copy> Builder<'_, V> {
-    /// Makes the `2^bits` nodes from `at`, each for `2^span` addresses, the first from `start`.
-    fn fill(&mut self, at: usize, start: u32, bits: u32, span: u32) {
-        for child in 0..1 << bits {
-            self.index.nodes[at + child as usize] = self.node(start + (child << span), span);
-        }
+        runs
     }
 
-    fn node(&mut self, start: u32, span: u32) -> u32 {
-        while self.ranges.get(1).is_some_and(|(next, _)| *next <= start) {
-            (self.ranges, self.uniform) = (&self.ranges[1..], [None; 3]);
+    #[inline(always)]
+    fn first(&self, address: u32) -> usize {
+        self.firsts[usize::from((address >> 8) as u8)].into()
+    }
+
+    #[inline(always)]
+    fn range(&self, mut first: usize, address: u32) -> usize {
+        let octet = u8x16::splat(address as u8);
+        loop {
+            let ends = u8x16::from_array(*self.ends[first..].first_chunk().expect("the ends are padded"));
+            match ends.max(octet).simd_eq(ends).to_bitmask() {
+                0 => first += VECTOR,
+                reached => return first + reached.trailing_zeros() as usize,
+            }
         }
-        let inside = self.ranges[1..].partition_point(|(next, _)| (next - start) >> span == 0);
-        let level = ((span - 8) / NODE_BITS) as usize;
-        if let Some(node) = self.uniform[level].filter(|_| inside == 0) {
-            return node;
-        }
-        let node = if span == 8 {
-            let first = self.values.len() as u32;
-            self.values.extend(self.ranges[..=inside].iter().map(|(_, value)| *value));
-            let ends = self.ranges[1..=inside].iter().map(|(next, _)| (next - 1) as u8);
-            self.index.ends.extend(ends.chain([u8::MAX]));
-            first
-        } else {
-            let (at, bits) = (self.index.nodes.len(), if inside == 0 { 0 } else { NODE_BITS });
-            self.index.nodes.resize(at + (1 << bits), 0);
-            self.fill(at, start, bits, span - NODE_BITS);
-            (at as u32) << 1 | u32::from(inside != 0)
-        };
-        if inside == 0 {
-            self.uniform[level] = Some(node);
-        }
-        node
     }
 }

@@ -7,20 +7,29 @@ use std::time::Duration;
 use bytes::Bytes;
 use floodwall_model::{Instant, NodeName, Plan, Plans, Role};
 use floodwall_wire::Message;
-use floodwall_wire::link::{PlanDigest, PlanId, ToController};
-use xxhash_rust::xxh3::xxh3_64;
+use floodwall_wire::link::{PlanId, ToController};
 
-use super::cache::Cache;
+use super::cache::{Addition, Cache};
 use super::rank;
 use super::relay::Relayed;
+use super::steps::{Hash, Steps, id_of};
 use super::vouchers::Vouchers;
 use crate::{Clock, Disk, Env, Net, Offloaded, Peer};
 
 /// A request that a connected controller has left unanswered for this long is made again.
 const RETRY: Duration = Duration::from_secs(10);
+/// The same if its answer was of no use.
+const RETRY_SOON: Duration = Duration::from_millis(200);
 
-/// A fetched plan's digest and bytes, and what they decode to.
-pub(crate) type Decoded = (PlanDigest, Bytes, std::io::Result<Arc<Plan>>);
+/// The plans that are held once an answer has been followed, and what the cache needs for them.
+pub(crate) type Decoded = Option<(Vec<Arc<Plan>>, Addition)>;
+
+struct Request {
+    of: Vec<NodeName>,
+    /// What a controller has vouched for, if the request is for just that.
+    root: Option<Hash>,
+    retry_at: Instant,
+}
 
 /// Gets the plans of the newest offer.
 pub(crate) struct Fetcher {
@@ -28,30 +37,34 @@ pub(crate) struct Fetcher {
     disk: Disk,
     clock: Clock,
     pub(crate) cache: Cache,
-    /// The node keeps no plan, and so needs only each newest one.
-    forgets: bool,
+    /// The node needs no plan but the newest.
+    only_newest: bool,
     offers: BTreeMap<NodeName, Vec<PlanId>>,
     relayed: Relayed,
     pub(crate) vouchers: Vouchers,
-    held: BTreeMap<PlanDigest, Arc<Plan>>,
-    /// The offer in use. Plans from the cache are no offer: any controller's word outranks them.
+    /// Plans in a row.
+    held: Vec<Arc<Plan>>,
+    /// The last answer did not fit them, so a whole plan is asked for.
+    is_astray: bool,
+    /// They have been fetched, and not yet handed on.
+    are_news: bool,
+    /// The oldest and the newest plan in use. Plans from the cache are not: any controller's word outranks them.
     adopted: Vec<PlanId>,
     /// The version of the newest plan of this lineage that the cache had, or else of the first that was adopted.
     pub(crate) first_version: u64,
-    /// One plan is fetched at a time: from whom, which, and since when.
-    asked: Option<(Vec<NodeName>, PlanDigest, Instant)>,
+    /// There is one at a time.
+    asked: Option<Request>,
     decoding: Option<Offloaded<Decoded>>,
 }
 
 impl Fetcher {
-    pub(crate) async fn open(env: &Env) -> Self {
-        let (cache, lineage, mut held) = Cache::open(env.disk.clone(), env.lineage).await;
-        let own = held.iter().filter(|_| lineage == env.lineage);
-        let first_version = own.map(|(_, plan)| plan.version).max().unwrap_or(0);
+    pub(crate) async fn open(env: &Env, only_newest: bool) -> Self {
+        let (cache, lineage, mut held) = Cache::open(env.disk.clone(), env.lineage, only_newest).await;
+        let first_version = held.last().filter(|_| lineage == env.lineage).map_or(0, |plan| plan.version);
         if lineage != env.lineage {
             // An enforcer needs some plan to go on filtering until the restored controllers answer.
             held.retain(|_| env.me.role == Role::Enforcer);
-            for (_, plan) in &mut held {
+            for plan in &mut held {
                 Arc::make_mut(plan).members.iter_mut().for_each(|member| member.key_generation = 0);
             }
         }
@@ -60,11 +73,13 @@ impl Fetcher {
             disk: env.disk.clone(),
             clock: env.clock.clone(),
             cache,
-            forgets: false,
+            only_newest,
             offers: BTreeMap::new(),
             relayed: Relayed::default(),
             vouchers: Vouchers::default(),
-            held: held.into_iter().collect(),
+            held,
+            is_astray: lineage != env.lineage,
+            are_news: false,
             adopted: Vec::new(),
             first_version,
             asked: None,
@@ -74,18 +89,13 @@ impl Fetcher {
 
     /// The plans from the cache, unless a controller is offering some.
     pub(crate) fn cached(&self) -> Option<Plans> {
-        let mut plans: Vec<_> = self.held.values().filter(|_| self.offers.is_empty()).cloned().collect();
-        plans.sort_by_key(|plan| plan.version);
-        collect(plans)
+        Plans::of(self.held.iter().filter(|_| self.offers.is_empty()).cloned())
     }
 
     pub(crate) fn handle_offer(&mut self, from: &Peer, mut offer: Vec<PlanId>) {
-        if self.forgets {
-            keep_newest(&mut offer);
+        if self.only_newest {
+            offer.drain(..offer.len().saturating_sub(1));
         }
-        self.asked.take_if(|(asked, digest, _)| {
-            asked.contains(&from.name) && offer.iter().all(|id| id.digest != *digest)
-        });
         let offers = if from.role == Role::Controller { &mut self.offers } else { &mut self.relayed.offers };
         offers.insert(from.name.clone(), offer);
     }
@@ -95,29 +105,32 @@ impl Fetcher {
         self.offers.values().any(|offer| offer == plans)
     }
 
-    /// Lets go of the plans in memory. From now on, only the newest plan of an offer counts.
-    pub(crate) fn forget(&mut self) {
-        self.forgets = true;
-        self.held.clear();
-        self.offers.values_mut().chain([&mut self.adopted]).for_each(keep_newest);
-    }
-
     pub(crate) fn handle_down(&mut self, peer: &NodeName) {
         self.offers.remove(peer);
         self.relayed.offers.remove(peer);
-        self.asked.take_if(|(asked, ..)| asked.contains(peer));
+        self.asked.take_if(|asked| asked.of.contains(peer));
     }
 
     pub(crate) fn handle_plan(&mut self, from: &Peer, bytes: Bytes) {
-        let is_trusted = from.role == Role::Controller || self.vouchers.has_plan(&bytes);
-        let bytes = if is_trusted { Some(bytes) } else { self.relayed.copies.confirm(&from.name, bytes) };
-        if let Some(bytes) = bytes.filter(|_| self.decoding.is_none()) {
-            let decode = move || (xxh3_64(&bytes), bytes.clone(), super::decode(&bytes));
-            self.decoding = Some(self.disk.compute(decode));
+        let Some(steps) = Steps::decode(&bytes).filter(|_| self.decoding.is_none()) else { return };
+        let asked = self.asked.as_mut().filter(|asked| asked.of.contains(&from.name));
+        if steps.steps.is_empty() {
+            return asked.into_iter().for_each(|asked| asked.retry_at = self.clock.instant() + RETRY_SOON);
+        }
+        if from.role == Role::Controller
+            || asked.and_then(|asked| asked.root).is_some_and(|root| steps.are_under(root))
+            || self.relayed.copies.confirm(&from.name, bytes).is_some()
+        {
+            let (held, only_newest, is_full) = (self.held.clone(), self.only_newest, self.cache.is_full());
+            self.decoding = Some(self.disk.compute(move || {
+                let plans = steps.follow(held, only_newest)?;
+                let addition = Addition::new(&plans, steps.steps, is_full);
+                Some((plans, addition))
+            }));
         }
     }
 
-    /// Waits for a fetched plan to be decoded. Dropping the future loses nothing.
+    /// Waits for fetched plans to be decoded. Dropping the future loses nothing.
     pub(crate) async fn decoded(&mut self) -> Decoded {
         match &mut self.decoding {
             Some(decoding) => decoding.await,
@@ -129,17 +142,20 @@ impl Fetcher {
         self.decoding.as_mut()?.try_take()
     }
 
-    pub(crate) fn handle_decoded(&mut self, (digest, bytes, plan): Decoded) {
+    pub(crate) fn handle_decoded(&mut self, decoded: Decoded) {
         self.decoding = None;
-        match plan {
-            Ok(plan) => {
-                self.asked = None;
-                self.held.insert(digest, plan);
-                let offered =
-                    self.offers.values().chain(self.relayed.offers.values()).flatten().map(|id| id.digest);
-                self.cache.save(digest, bytes, offered.collect());
+        match decoded {
+            // A late answer to an earlier request.
+            Some((plans, _))
+                if plans.last().map(|it| it.version) < self.adopted.last().map(|it| it.version) => {}
+            Some((plans, addition)) => {
+                (self.held, self.asked, self.is_astray, self.are_news) = (plans, None, false, true);
+                self.cache.save(addition);
             }
-            Err(error) => tracing::error!(%error, "a controller sent a plan that cannot be read"),
+            None if std::mem::replace(&mut self.is_astray, true) => {
+                tracing::error!("a controller sent a plan that cannot be read");
+            }
+            None => self.asked = None,
         }
     }
 
@@ -150,39 +166,45 @@ impl Fetcher {
         self.first_version.max(held.version + u64::from(self.offers.values().flatten().any(is_reused)))
     }
 
-    /// Asks for what the newest offer lacks. Once nothing is lacking, returns its plans, once.
+    fn place_of(&self, id: &PlanId) -> Option<usize> {
+        self.held.iter().position(|plan| plan.version == id.version && plan.digest() == id.digest)
+    }
+
+    /// Asks for what the newest offer has and this node lacks. Returns the plans whenever they have changed.
     pub(crate) fn poll_plans(&mut self) -> Option<Plans> {
         // Of equal offers the last wins, which is a controller's.
-        let vouched = self.relayed.offers.iter().filter(|(_, offer)| self.vouchers.has_offer(offer));
+        let vouched = self.relayed.offers.iter().filter(|(_, offer)| self.vouchers.root_of(offer).is_some());
         let single = vouched.chain(&self.offers).map(|(name, offer)| (vec![name.clone()], offer));
-        let (from, offer) = self.relayed.agreed().chain(single).max_by_key(|(_, offer)| rank(offer))?;
-        if rank(offer) <= rank(&self.adopted) {
-            return None;
-        }
-        if let Some(lacking) = offer.iter().find(|id| !self.held.contains_key(&id.digest)) {
+        let best = self.relayed.agreed().chain(single).max_by_key(|(_, offer)| rank(offer));
+        if let Some((from, offer)) = best.filter(|(_, offer)| rank(offer) > rank(&self.adopted)) {
+            let (first, last) = (self.place_of(offer.first()?), self.place_of(offer.last()?));
             let now = self.clock.instant();
-            if self.decoding.is_none() && self.asked.as_ref().is_none_or(|(.., at)| now - *at > RETRY) {
-                self.net.broadcast(&from, &Message::ToController(ToController::WantPlan(lacking.digest)));
-                self.asked = Some((from, lacking.digest, now));
+            if let Some((first, last)) = first.zip(last).filter(|_| self.decoding.is_none()) {
+                // What has just been fetched may go beyond the offer. What the cache had gives way to it.
+                self.held.truncate(if self.are_news { usize::MAX } else { last + 1 });
+                self.held.drain(..first);
+                self.are_news = true;
+            } else if !self.are_news
+                && self.decoding.is_none()
+                && self.asked.as_ref().is_none_or(|it| now > it.retry_at)
+            {
+                let is_joined = !self.is_astray && (self.only_newest || first.is_some());
+                let held = self.held.last().filter(|_| is_joined).map(|plan| plan.digest());
+                self.net
+                    .broadcast(&from, &Message::ToController(ToController::WantPlans(held, *offer.last()?)));
+                self.asked =
+                    Some(Request { of: from, root: self.vouchers.root_of(offer), retry_at: now + RETRY });
+            } else if let Some(first) = first.filter(|_| self.are_news) {
+                self.held.drain(..first);
             }
+        }
+        if !std::mem::take(&mut self.are_news) {
             return None;
         }
+        self.adopted = vec![id_of(self.held.first()?), id_of(self.held.last()?)];
         if self.first_version == 0 {
-            self.first_version = offer.last()?.version;
+            self.first_version = self.held.last()?.version;
         }
-        self.adopted = offer.clone();
-        self.held.retain(|digest, _| offer.iter().any(|id| id.digest == *digest));
-        collect(offer.iter().map(|id| self.held[&id.digest].clone()))
+        Plans::of(self.held.clone())
     }
-}
-
-fn keep_newest(offer: &mut Vec<PlanId>) {
-    offer.drain(..offer.len().saturating_sub(1));
-}
-
-fn collect(oldest_first: impl IntoIterator<Item = Arc<Plan>>) -> Option<Plans> {
-    let mut rest = oldest_first.into_iter();
-    let mut plans = Plans::new(rest.next()?);
-    rest.for_each(|plan| plans.push(plan));
-    Some(plans)
 }

@@ -4,7 +4,6 @@
 //! proof without the plan. As for a collector, two replicas must send the same bytes. One is enough to show that a plan in
 //! the controller's own log was committed.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +13,7 @@ use floodwall_wire::Message;
 use floodwall_wire::link::ToController;
 
 use super::relay::Copies;
+use super::steps::{Steps, id_of};
 use crate::{Env, Offloaded, Roster};
 
 /// How long replicas have to send a plan before others are asked.
@@ -28,25 +28,36 @@ pub(crate) struct Missed {
     /// How many replicas it has asked so far, so that they take turns.
     turn: usize,
     copies: Copies,
-    /// What the controller expects to be sent.
-    pub(crate) expected: Option<Arc<Plan>>,
-    decoding: Option<Offloaded<io::Result<Arc<Plan>>>>,
+    /// The controller's newest plan, and whether it wants that confirmed.
+    held: Option<(Arc<Plan>, bool)>,
+    decoding: Option<Offloaded<Option<Arc<Plan>>>>,
 }
 
 impl Missed {
-    /// Asks for the plan that follows version `held`, if replicas have one, and returns it once it has come.
-    pub(crate) fn poll(&mut self, held: u64, env: &Env, roster: &Roster) -> Option<Arc<Plan>> {
+    /// Asks for the plan that follows one, or for that plan itself, if replicas have it. Returns it once it has come.
+    pub(crate) fn poll(
+        &mut self,
+        own: &Arc<Plan>,
+        confirms: bool,
+        env: &Env,
+        roster: &Roster,
+    ) -> Option<Arc<Plan>> {
+        let held = own.version.saturating_sub(confirms.into());
+        self.held = Some((own.clone(), confirms));
         if let Some(decoding) = &mut self.decoding {
             let plan = decoding.try_take()?;
             self.decoding = None;
-            return plan.ok().filter(|plan| plan.version > held);
+            return plan.filter(|plan| plan.version > held);
         }
         let now = env.clock.instant();
         if self.asked.is_none_or(|(after, at)| after != held || now - at >= RETRY) {
             let ahead = roster.replicas_ahead(&env.net, held);
-            if ahead.len() + usize::from(self.expected.is_some()) > 1 {
+            if ahead.len() + usize::from(confirms) > 1 {
                 let asked = ahead.iter().cycle().skip(self.turn % ahead.len()).take(ASKED.min(ahead.len()));
-                env.net.broadcast(asked, &Message::ToController(ToController::WantPlanAfter(held)));
+                env.net.broadcast(
+                    asked,
+                    &Message::ToController(ToController::WantPlanAfter(held, own.digest())),
+                );
                 (self.asked, self.turn) = (Some((held, now)), self.turn + ASKED);
             }
         }
@@ -54,13 +65,11 @@ impl Missed {
     }
 
     pub(crate) fn handle_plan(&mut self, from: &NodeName, bytes: Bytes, env: &Env) {
-        if let Some(bytes) = self.copies.confirm(from, bytes.clone()) {
-            self.decoding = Some(env.disk.compute(move || super::decode(&bytes)));
-        } else if let Some(plan) = self.expected.clone().filter(|_| self.decoding.is_none()) {
-            let compare = move || {
-                (super::encode(&plan) == bytes).then_some(plan).ok_or(io::ErrorKind::InvalidData.into())
-            };
-            self.decoding = Some(env.disk.compute(compare));
+        let Some((steps, (own, confirms))) = Steps::decode(&bytes).zip(self.held.clone()) else { return };
+        if confirms && steps.until == id_of(&own) {
+            self.decoding = Some(env.disk.compute(|| Some(own)));
+        } else if self.copies.confirm(from, bytes).is_some() {
+            self.decoding = Some(env.disk.compute(move || steps.follow(vec![own], true)?.pop()));
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Plans, on their way from the controllers to the other nodes.
 //!
-//! A plan can run to tens of megabytes, and a thousand nodes want it in the same second. So controllers only
-//! offer its digest, a node fetches it compressed from one of them, and both encode and decode it away from
-//! their event loops.
+//! A plan can run to tens of megabytes, and a new one can come every second. So controllers only name the oldest and the
+//! newest that they offer. A node asks one of them for the differences from its own, and gets a whole plan only if its own
+//! is not among them. Both encode and decode away from their event loops.
 
 mod awaited;
 mod cache;
@@ -10,13 +10,12 @@ mod fetcher;
 mod missed;
 mod publisher;
 mod relay;
+mod steps;
 mod vouchers;
 
 use std::collections::BTreeMap;
-use std::io;
-use std::sync::Arc;
 
-use floodwall_model::{Member, Plan, Plans, Time};
+use floodwall_model::{Member, Plans, Time};
 use floodwall_wire::link::PlanId;
 
 pub use awaited::AwaitedPlans;
@@ -24,21 +23,12 @@ pub(crate) use fetcher::Fetcher;
 pub(crate) use missed::Missed;
 pub(crate) use publisher::Publisher;
 pub(crate) use relay::Relay;
+pub use steps::{Steps, encode};
 
 use crate::Net;
 
 /// A retired node stays connected for this many seconds, to finish the windows that it had a part in.
 const RETIREMENT_SECONDS: i64 = 10;
-
-/// A plan as it travels and is cached: postcard, then zstd at its default level.
-pub fn encode(plan: &Plan) -> Vec<u8> {
-    let bytes = postcard::to_stdvec(plan).expect("every plan has a postcard form");
-    zstd::encode_all(&*bytes, 0).expect("compressing into memory cannot fail")
-}
-
-fn decode(bytes: &[u8]) -> io::Result<Arc<Plan>> {
-    postcard::from_bytes(&zstd::decode_all(bytes)?).map_err(io::Error::other)
-}
 
 /// An offer is newer if its newest plan is, or else if it has let more old ones go.
 fn rank(offer: &[PlanId]) -> Option<(u64, u64)> {
@@ -58,7 +48,10 @@ impl Membership {
         let oldest = plans.at(now.epoch() - RETIREMENT_SECONDS).version;
         let versions = Some((oldest, plans.newest().version));
         if std::mem::replace(&mut self.versions, versions) != versions {
-            let members = plans.iter().filter(|plan| plan.version >= oldest).flat_map(|plan| &plan.members);
+            let mut lists =
+                Vec::from_iter(plans.iter().filter(|it| it.version >= oldest).map(|it| &it.members));
+            lists.dedup();
+            let members = lists.into_iter().flatten();
             let by_name: BTreeMap<_, _> = members.map(|member| (&member.name, member)).collect();
             net.set_members(&by_name.into_values().cloned().collect::<Vec<Member>>(), plans.newest().version);
         }

@@ -46,16 +46,14 @@ impl Relay {
         }
     }
 
-    pub(crate) fn handle_want(&self, net: &Net, peer: &str, digest: PlanDigest) {
-        if let Some(frame) = self.publisher.frame(digest) {
-            net.send_bulk(peer, frame);
-        }
+    pub(crate) fn handle_want(&self, net: &Net, collector: &str, held: Option<PlanDigest>, until: PlanId) {
+        net.send_bulk(collector, &self.publisher.steps(held, until, true).frame());
     }
 
     /// For a controller that has missed plans.
-    pub(crate) fn handle_want_after(&self, net: &Net, controller: &str, version: u64) {
-        if let Some(next) = self.publisher.ids().into_iter().find(|id| id.version > version) {
-            self.handle_want(net, controller, next.digest);
+    pub(crate) fn handle_want_after(&self, net: &Net, controller: &str, version: u64, held: PlanDigest) {
+        if let Some(next) = self.publisher.first_after(version) {
+            net.send_bulk(controller, &self.publisher.steps(Some(held), next, false).frame());
         }
     }
 

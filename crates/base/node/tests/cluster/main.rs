@@ -33,7 +33,7 @@ fn plan(version: u64, from: i64, members: Vec<Member>) -> Arc<Plan> {
         from,
         customers: Vec::new().into(),
         shards: 1,
-        members,
+        members: members.into(),
         policy: Policy::default(),
     })
 }

@@ -81,7 +81,7 @@ async fn a_full_queue_ends_the_connection_rather_than_leave_a_gap() {
     let (_world, _controller, mut edge) = pair().await;
     let megabyte = Frame(vec![0; 1 << 20].into());
     assert_eq!((0..100).take_while(|_| edge.net.send_frame("ctl", &megabyte)).count(), 16);
-    assert!(!edge.net.send("ctl", &Message::ToController(ToController::WantPlan(1))));
+    assert!(!edge.net.send("ctl", &Message::ToController(ToController::WantPlanAfter(1, 1))));
     assert!(matches!(edge.inbox.recv().await, Event::Down(_)));
     assert!(edge.monitor.metrics().contains("floodwall_peer_disconnects_total{cause=\"behind\"} 1"));
 }

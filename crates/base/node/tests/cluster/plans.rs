@@ -1,11 +1,31 @@
 use std::net::{IpAddr, Ipv4Addr};
+use std::sync::Arc;
 
 use floodwall_fakes::{DiskImage, member};
 use floodwall_model::{Action, Limit, Limits, Member, Plan, Plans, Role, Row};
 
 use crate::{CONTROLLERS, Cluster, members, plan, wait_ms};
 
+fn row(number: u32) -> Row {
+    let limit = Limit { pps: 200_000, bps: 2_000_000_000 };
+    Row {
+        customer: format!("customer-{}", number / 10),
+        prefix: IpAddr::from(Ipv4Addr::from_bits(0x0a00_0000 + number * 7)).into(),
+        limits: Limits { host: limit, subnet: limit, prefix: limit, ..Limits::NONE },
+        action: Action::Drop,
+        alert_only: false,
+        by_protocol: false,
+        escalation: Default::default(),
+    }
+}
+
 impl Cluster {
+    fn received(&self, name: &str) -> u64 {
+        let metrics = self.nodes[name].monitor.metrics();
+        let line = metrics.lines().find_map(|line| line.strip_prefix("floodwall_peer_received_bytes_total "));
+        line.unwrap().parse().unwrap()
+    }
+
     /// Has a controller publish plan 1 and another, which takes effect in two seconds.
     fn publish_second(&self, controller: &str, version: u64, new_members: Vec<Member>) {
         let mut plans = Plans::new(plan(1, 0, members()));
@@ -68,24 +88,12 @@ async fn a_slow_disk_does_not_start_a_node_on_outdated_plans_while_controllers_a
 async fn a_large_plan_costs_a_controller_a_few_bytes_a_row_for_each_node() {
     let mut cluster = Cluster::new(1);
     cluster.start_all();
-    let limit = Limit { pps: 200_000, bps: 2_000_000_000 };
-    let row = |number: u32| Row {
-        customer: format!("customer-{}", number / 10),
-        prefix: IpAddr::from(Ipv4Addr::from_bits(0x0a00_0000 + number * 7)).into(),
-        limits: Limits { host: limit, subnet: limit, prefix: limit, ..Limits::NONE },
-        action: Action::Drop,
-        alert_only: false,
-        by_protocol: false,
-        escalation: Default::default(),
-    };
     let customers = (0..10_000).map(row).collect::<Vec<_>>().into();
     let large = Plans::new(Plan { customers, ..Plan::clone(&plan(2, 0, members())) }.into());
     cluster.order("ctl-a", |downlink| downlink.publish_plans(large));
     wait_ms(1000).await;
     assert_eq!(cluster.seen("edge-1").plans.unwrap().newest().customers.rows().len(), 10_000);
-    let metrics = cluster.nodes["edge-1"].monitor.metrics();
-    let received = metrics.lines().find_map(|line| line.strip_prefix("floodwall_peer_received_bytes_total "));
-    assert!(received.unwrap().parse::<u64>().unwrap() < 8 * 10_000, "{received:?}");
+    assert!(cluster.received("edge-1") < 8 * 10_000);
 }
 
 #[tokio::test(start_paused = true)]
@@ -153,4 +161,40 @@ async fn a_hung_disk_holds_up_no_plan() {
     cluster.start(&["edge-1"]);
     wait_ms(3000).await;
     assert_eq!(cluster.plan_versions("edge-1").last(), Some(&29));
+}
+
+/// Plan 2 with so many rows, and then plans that each add one.
+fn growing(rows: u32, last: u64) -> Vec<Arc<Plan>> {
+    let first =
+        Plan { customers: Vec::from_iter((0..rows).map(row)).into(), ..Plan::clone(&plan(2, 0, members())) };
+    let next = |last: &Arc<Plan>| {
+        let (mut next, added) =
+            (Plan { version: last.version + 1, ..Plan::clone(last) }, row(rows + last.version as u32));
+        next.change_rows([(added.prefix, Some(added))].into_iter().collect());
+        Some(next.into())
+    };
+    std::iter::successors(Some(first.into()), next).take(last as usize - 1).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_gets_differences_also_after_a_restart_and_a_whole_plan_only_after_a_gap() {
+    let (mut cluster, all) = (Cluster::new(1), growing(50_000, 400));
+    cluster.start_all();
+    let publish = async |cluster: &Cluster, kept: std::ops::Range<usize>| {
+        let (before, plans) = (cluster.received("edge-1"), Plans::of(all[kept].to_vec()).unwrap());
+        let copy = plans.clone();
+        cluster.order("ctl-a", |downlink| downlink.publish_plans(copy));
+        wait_ms(300).await;
+        assert_eq!(cluster.seen("edge-1").plans.unwrap(), plans);
+        cluster.received("edge-1") - before
+    };
+    let whole = publish(&cluster, 0..1).await;
+    for end in 2..300_usize {
+        assert!(publish(&cluster, end.saturating_sub(10) / 5 * 5..end).await < whole / 20);
+    }
+    cluster.start(&["edge-1"]);
+    wait_ms(1000).await;
+    publish(&cluster, 285..300).await;
+    assert!(cluster.received("edge-1") < whole / 4, "the cache had them");
+    assert!(publish(&cluster, 390..399).await > whole / 2);
 }

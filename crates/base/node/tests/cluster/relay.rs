@@ -4,9 +4,9 @@ use floodwall_fakes::{World, member};
 use floodwall_keys::signing::Signer;
 use floodwall_model::{Member, Plans, Role};
 use floodwall_node::Event;
+use floodwall_node::seam::{Steps, encode_plan};
 use floodwall_wire::Message;
 use floodwall_wire::link::{FromController, PlanId, Voucher};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{COLLECTOR, CONTROLLERS, Cluster, members, plan, wait_ms};
 
@@ -85,15 +85,16 @@ async fn one_replicas_word_changes_no_plan() {
         }
     };
     cluster.cut_off(&[COLLECTOR], &CONTROLLERS);
-    let bytes = zstd::encode_all(&*postcard::to_stdvec(&plan(3, 0, all())).unwrap(), 0).unwrap();
-    let id = PlanId { version: 3, digest: xxh3_64(&bytes) };
-    let (plans, own) = (vec![(id, floodwall_keys::sha256(&bytes))], Signer::new([7; 32]));
-    let signature = own.sign(&postcard::to_stdvec(&plans).unwrap());
+    let (forged, own) = (plan(3, 0, all()), Signer::new([7; 32]));
+    let (id, step) = (PlanId { version: 3, digest: forged.digest() }, encode_plan(&forged));
+    let hash = floodwall_keys::sha256(&step);
+    let (offer, root) = (vec![id; 2], floodwall_keys::sha256(&hash));
+    let bytes = Steps { until: id, steps: vec![step.into()], hashes: vec![hash] }.encode();
+    let signature = own.sign(&postcard::to_stdvec(&(&offer, root)).unwrap());
     wait_ms(3000).await;
     for (key, signature) in [(own.public_key(), signature), (real.key, real.signature)] {
-        let voucher = FromController::Voucher(Voucher { plans: plans.clone(), key, signature });
-        for message in [voucher, FromController::Offer(vec![id]), FromController::Plan(bytes.clone().into())]
-        {
+        let voucher = FromController::Voucher(Voucher { offer: offer.clone(), root, key, signature });
+        for message in [voucher, FromController::Offer(offer.clone()), FromController::Plan(bytes.clone())] {
             assert!(breached.net.send(COLLECTOR, &Message::FromController(message)));
             wait_ms(500).await;
         }

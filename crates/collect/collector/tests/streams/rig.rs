@@ -74,7 +74,14 @@ pub(crate) fn plan_of(members: Vec<floodwall_model::Member>, percent: u64) -> Pl
         by_protocol: false,
         escalation: Default::default(),
     };
-    Plan { version: 1, from: 0, customers: vec![row].into(), shards: 1, members, policy: Policy::default() }
+    Plan {
+        version: 1,
+        from: 0,
+        customers: vec![row].into(),
+        shards: 1,
+        members: members.into(),
+        policy: Policy::default(),
+    }
 }
 
 fn part_in(reply: Reply) -> Part {

@@ -274,8 +274,14 @@ mod tests {
             escalation: Default::default(),
         };
         let customers = vec![row("10.0.0.0/24"), row("10.0.0.128/28")].into();
-        let plan =
-            Plan { version: 1, from: 0, customers, shards: 1, members: vec![], policy: Policy::default() };
+        let plan = Plan {
+            version: 1,
+            from: 0,
+            customers,
+            shards: 1,
+            members: Default::default(),
+            policy: Policy::default(),
+        };
         let targets = ["10.0.0.128/28", "10.0.0.136/29", "10.0.0.0/28", "10.0.0.0/24"];
         let question = Question::counts(targets.map(|target| target.parse().unwrap()), None);
         let answer = Answer::add_up(&question, &[], &[&summary(1, 10, 0).find(&question, Some(&plan))]);

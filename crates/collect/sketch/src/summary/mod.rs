@@ -75,12 +75,11 @@ impl Summary {
     /// Adds an empty cell for each row that has none here, and whose addresses a wider cell would otherwise seem to
     /// hold. The summary can then be read without its plan.
     pub(crate) fn with_idle_rows(mut self, plan: &Plan) -> Self {
-        let idle = plan.customers.rows().iter().filter(|row| {
+        let idle = plan.customers.rows().entries().filter(|row| {
             self.cells.binary_search_by_key(&row.prefix, |cell| cell.subnet).is_err()
                 && self.around(row.prefix).next().is_some()
         });
-        let idle: Vec<_> =
-            idle.map(|row| Cell::new(row.customer.as_str().into(), row.prefix, row.prefix)).collect();
+        let idle: Vec<_> = idle.map(|row| Cell::new(row.customer().into(), row.prefix, row.prefix)).collect();
         self.cells.extend(idle);
         merge_equals(&mut self.cells);
         self
@@ -89,10 +88,14 @@ impl Summary {
     /// Notes the rows that never were part of a wider one, under any of the plans that its parts were counted under.
     pub(crate) fn with_lasting_rows(mut self, plans: &[&Plan]) -> Self {
         if let (None, Some((first, others))) = (self.plan, plans.split_first()) {
-            let has = |plan: &Plan, row| plan.customers.inside(row).next().is_some_and(|it| it.prefix == row);
-            let rows = first.customers.rows().iter().map(|row| row.prefix);
-            let nested = rows.filter(|row| self.around(*row).next().is_some());
-            self.lasting_rows = nested.filter(|row| others.iter().all(|plan| has(plan, *row))).collect();
+            let (rows, mut gone) = (first.customers.rows(), std::collections::BTreeSet::new());
+            for (last, plan) in plans.iter().zip(others) {
+                let changed = plan.customers.rows().differing(last.customers.rows());
+                gone.extend(changed.filter(|(_, [_, is])| is.is_none()).map(|(row, _)| row));
+            }
+            let nested =
+                rows.entries().map(|row| row.prefix).filter(|row| self.around(*row).next().is_some());
+            self.lasting_rows = nested.filter(|row| !gone.contains(row)).collect();
         }
         self
     }

@@ -17,7 +17,8 @@ pub(crate) fn plan(prefixes: impl IntoIterator<Item = impl ToString>, shards: u1
         escalation: Default::default(),
     };
     let customers = prefixes.into_iter().map(|prefix| row(prefix.to_string())).collect::<Vec<_>>().into();
-    Plan { version: 1, from: 0, customers, shards, members: Vec::new(), policy: Policy::default() }.into()
+    Plan { version: 1, from: 0, customers, shards, members: Default::default(), policy: Policy::default() }
+        .into()
 }
 
 pub(crate) fn sample(dst: IpAddr, start: Time, end: Time, packets: u64, bytes: u64) -> Sample {

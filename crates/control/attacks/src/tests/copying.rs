@@ -42,7 +42,7 @@ fn numbered(record: &Record, number: u32) -> Record {
 impl Cluster {
     /// Each controller has so many records.
     pub(super) async fn holding(count: u32) -> Self {
-        let mut cluster = Self { world: World::new(0, plan().members), running: BTreeMap::new() };
+        let mut cluster = Self { world: World::new(0, plan().members.to_vec()), running: BTreeMap::new() };
         for name in NAMES {
             cluster.start(name).await;
         }

@@ -42,7 +42,8 @@ impl Cluster {
             .chain(WITNESSES.map(|name| member(name, Role::Aggregator, Some(0))))
             .collect();
         let (customers, policy) = (Customers::from(Vec::new()), Policy::default());
-        let plan = Plan { version: 0, from: 0, customers, shards: 1, members: members.clone(), policy };
+        let plan =
+            Plan { version: 0, from: 0, customers, shards: 1, members: members.clone().into(), policy };
         let (world, charter) = (World::new(seed, members), Charter::of(&plan));
         Self {
             world,

@@ -261,7 +261,14 @@ mod tests {
                 Vec::from_iter((0..200).map(|it| member(&collector(it), Role::Collector, None)));
             members.extend(replicas.clone());
             let (customers, policy) = (Vec::new().into(), Policy::default());
-            let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 16, members, policy });
+            let plan = Arc::new(Plan {
+                version: 1,
+                from: 0,
+                customers,
+                shards: 16,
+                members: members.into(),
+                policy,
+            });
             let compared = BTreeSet::from_iter(
                 (0..2000).flat_map(|it| [it, it + 1].map(|at| (router(it), collector(at)))),
             );

@@ -14,8 +14,14 @@ fn apply(state: &mut State, second: Epoch, change: Change) {
 fn commit(state: &mut State, second: Epoch, rows: &str) {
     let text = format!("customer,prefix,host_pps\nbolt,10.9.0.0/16,\n{rows}");
     let customers = parse_customers(&SourceFile { path: "c.csv".into(), text }, &Default::default()).unwrap();
-    let plan =
-        Plan { version: 0, from: 0, customers, shards: 1, members: Vec::new(), policy: Policy::default() };
+    let plan = Plan {
+        version: 0,
+        from: 0,
+        customers,
+        shards: 1,
+        members: Default::default(),
+        policy: Policy::default(),
+    };
     let texts = Some(crate::PackedTexts::new("", rows));
     let draft = Draft::new(Files { plan, base: Base::Any, texts }, Route::Forced);
     apply(

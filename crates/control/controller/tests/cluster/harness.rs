@@ -40,7 +40,7 @@ pub(crate) fn plan(customer: &str) -> Plan {
         escalation: Default::default(),
     };
     let (customers, policy) = (vec![row].into(), Policy::default());
-    Plan { version: 0, from: 0, customers, shards: 1, members: members(), policy }
+    Plan { version: 0, from: 0, customers, shards: 1, members: members().into(), policy }
 }
 
 pub(crate) fn host(last: u8) -> IpNet {

@@ -97,7 +97,14 @@ pub(super) fn mixed_plan() -> Plan {
     });
     let policy =
         floodwall_model::Policy { never_block: vec![net("10.0.0.5/32")].into(), ..Default::default() };
-    Plan { version: 1, from: 0, customers: rows.to_vec().into(), shards: 1, members: Vec::new(), policy }
+    Plan {
+        version: 1,
+        from: 0,
+        customers: rows.to_vec().into(),
+        shards: 1,
+        members: Default::default(),
+        policy,
+    }
 }
 
 pub(super) struct Dice(pub(super) u64);

@@ -94,7 +94,7 @@ impl Rig {
             from: 0,
             customers: rows.to_vec().into(),
             shards: 1,
-            members,
+            members: members.into(),
             policy: Policy::default(),
         };
         let reports = Arc::<Mutex<Vec<_>>>::default();

@@ -40,7 +40,7 @@ impl Rig {
             from: 0,
             customers: vec![row].into(),
             shards: 1,
-            members: Vec::new(),
+            members: Default::default(),
             policy: Policy::default(),
         };
         Self {

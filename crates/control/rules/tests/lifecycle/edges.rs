@@ -42,7 +42,10 @@ fn a_rule_is_installed_only_while_every_edge_has_it_whatever_becomes_of_other_ru
 fn a_rule_is_pending_again_until_an_added_edge_has_it() {
     let mut rig = Rig::flooded();
     rig.pass(2, &Second::quiet());
-    rig.replan(|plan| plan.members.push(Member { name: "edge-2".into(), ..plan.members[0].clone() }));
+    rig.replan(|plan| {
+        let added = Member { name: "edge-2".into(), ..plan.members[0].clone() };
+        plan.members.push(added);
+    });
     rig.pass(2, &Second::quiet());
     assert_eq!(states(&rig), [State::Pending]);
     rig.report_installation("edge-2");

@@ -239,7 +239,7 @@ impl Rig {
             from: 0,
             customers: rows().into(),
             shards: 1,
-            members,
+            members: members.into(),
             policy: Policy::default(),
         };
         let (ledger, decider, account, counts, totals, versions, late) = Default::default();

@@ -31,7 +31,7 @@ impl Rig {
             from: 0,
             customers: Vec::new().into(),
             shards: 1,
-            members: Vec::new(),
+            members: Default::default(),
             policy,
         };
         let (ledger, links, missing) = Default::default();

@@ -60,8 +60,14 @@ impl World {
             escalation: Default::default(),
         };
         let (rows, policy) = (Vec::from_iter((0..customers).map(row)), Policy::default());
-        let plan =
-            Plan { version: 1, from: 0, customers: rows.into(), shards: 1, members: Vec::new(), policy };
+        let plan = Plan {
+            version: 1,
+            from: 0,
+            customers: rows.into(),
+            shards: 1,
+            members: Default::default(),
+            policy,
+        };
         let minute = |start| Some((true, (0..customers as usize).map(|it| bits(it, start) as f32).collect()));
         let minutes = (0..seconds).step_by(60).map(minute).collect();
         Self {

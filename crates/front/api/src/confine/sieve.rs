@@ -169,8 +169,15 @@ mod tests {
             let text = format!("customer,prefix\n{owner},10.0.0.0/16\nbolt,10.0.9.0/24");
             let customers =
                 parse_customers(&SourceFile { path: "c.csv".into(), text }, &Default::default()).unwrap();
-            Plan { version, from, customers, shards: 1, members: Vec::new(), policy: Default::default() }
-                .into()
+            Plan {
+                version,
+                from,
+                customers,
+                shards: 1,
+                members: Default::default(),
+                policy: Default::default(),
+            }
+            .into()
         };
         let mut plans = Plans::new(plan(1, 0, "bolt"));
         plans.push(plan(2, 100, "acme"));

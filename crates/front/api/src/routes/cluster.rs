@@ -89,7 +89,7 @@ impl Node {
 
 pub(super) fn members(api: &Api) -> impl Iterator<Item = (Member, Option<NodeHealth>)> + use<> {
     let members =
-        api.controller.plans().map_or_else(|| api.config.members(), |plans| plans.newest().members.clone());
+        api.controller.plans().map_or_else(|| api.config.members(), |plans| plans.newest().members.to_vec());
     let mut roster = api.controller.roster().nodes();
     members.into_iter().map(move |member| {
         let health = roster.remove(&member.name);

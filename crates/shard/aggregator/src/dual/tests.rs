@@ -80,7 +80,8 @@ fn sketcher() -> Sketcher {
         escalation: Default::default(),
     };
     let (customers, policy) = (vec![row].into(), Policy::default());
-    let plan = Plan { version: 1, from: Epoch::MIN, customers, shards: 1, members: vec![], policy };
+    let plan =
+        Plan { version: 1, from: Epoch::MIN, customers, shards: 1, members: Default::default(), policy };
     Sketcher::new(Plans::new(Arc::new(plan)))
 }
 

@@ -69,7 +69,14 @@ pub(crate) fn plan() -> Plan {
         by_protocol: false,
         escalation: Default::default(),
     };
-    Plan { version: 1, from: 0, customers: vec![row].into(), shards: 1, members, policy: Policy::default() }
+    Plan {
+        version: 1,
+        from: 0,
+        customers: vec![row].into(),
+        shards: 1,
+        members: members.into(),
+        policy: Policy::default(),
+    }
 }
 
 /// Sends a delta every 50 ms.
@@ -344,7 +351,7 @@ impl Shard {
     /// Returns five seconds after the start.
     pub(crate) async fn start() -> Self {
         let plan = plan();
-        let world = World::new(1, plan.members.clone());
+        let world = World::new(1, plan.members.to_vec());
         let plans = Plans::new(Arc::new(plan));
         let env = world.env("controller");
         let (net, steps) = (env.net.clone(), env.clock.ticker(Duration::from_millis(50)));

@@ -96,7 +96,7 @@ pub struct Detector {
     /// The plan in force, under which everything is judged.
     plan: Arc<Plan>,
     /// Those before it within the horizon, the oldest first.
-    earlier_plans: Vec<plans::Earlier>,
+    earlier_plans: plans::EarlierPlans,
     /// `None` until it is told.
     shard: Option<ShardId>,
     sieves: Sieves,
@@ -161,7 +161,7 @@ impl Detector {
             carriers: Carriers::default(),
             tree: Tree::default(),
             customers: Default::default(),
-            earlier_plans: Vec::new(),
+            earlier_plans: Default::default(),
             shard: None,
             sieves,
             sifted_at: Time(i64::MIN),

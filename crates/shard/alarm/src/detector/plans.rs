@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Crossing, Epoch, Level, Plan, Plans, Row, Sieve, Time};
+use floodwall_model::{ClassSet, Crossing, Epoch, Level, Plan, Plans, Row, Sieve, Time, outermost, touching};
 use ipnet::IpNet;
 use itertools::Itertools;
 
@@ -21,10 +21,33 @@ const COMING_MS: i64 = 500;
 
 /// A plan that has been replaced.
 #[derive(Clone)]
-pub(super) struct Earlier {
+struct Earlier {
     plan: Arc<Plan>,
     /// The first second of the next.
     until: Epoch,
+    /// Where the next differs.
+    changed: Arc<[IpNet]>,
+}
+
+/// Those within the horizon, oldest first. There can be one for each second, and few of them bear on any one target.
+#[derive(Clone, Default)]
+pub(super) struct EarlierPlans {
+    all: Arc<[Earlier]>,
+    /// Where any of them differs from the next.
+    changed: Arc<[IpNet]>,
+}
+
+impl EarlierPlans {
+    fn of(all: impl Iterator<Item = Earlier>) -> Self {
+        let all: Arc<[_]> = all.collect();
+        Self { changed: outermost(all.iter().flat_map(|it| it.changed.iter().copied())).into(), all }
+    }
+
+    /// The last that said something of a target which the plan in force does not.
+    fn last_with(&self, target: IpNet, said: impl Fn(&Plan) -> bool) -> Option<&Earlier> {
+        touching(&self.changed, target).first()?;
+        self.all.iter().rfind(|it| !touching(&it.changed, target).is_empty() && said(&it.plan))
+    }
 }
 
 impl Detector {
@@ -34,7 +57,7 @@ impl Detector {
             self.sifted_from = self.slice(self.sifted_at) + 1;
         }
         let before = std::mem::replace(&mut self.plans, plans);
-        for prefix in self.tree.prefixes() {
+        for prefix in self.tree.touching(&self.plans.newest().differs_in(before.newest())) {
             let Some(track) = self.tree.track(prefix) else { continue };
             let row = |plans: &Plans| plans.newest().customers.row_around(prefix).map(|row| row.prefix);
             // A cover may just have let go of it.
@@ -49,21 +72,25 @@ impl Detector {
         }
     }
 
-    /// Gives each log to the row that now owns it, and has every target judged by its new limits.
+    /// Gives each log to the row that now owns it, and has every target that the plan bears on judged by its new limits.
     pub(super) fn follow_plan(&mut self) {
         let plan = self.plans.at(self.now.epoch()).clone();
         let before = std::mem::replace(&mut self.plan, plan.clone());
-        self.earlier_plans.push(Earlier { plan: before.clone(), until: plan.from });
-        let rows = before.customers.rows().iter().map(|row| row.prefix);
-        let dissolved =
-            rows.filter(|row| plan.customers.row_around(*row).map(|row| row.prefix) != Some(*row));
+        let changed: Arc<[_]> = plan.differs_in(&before).into();
+        let earlier = Earlier { plan: before.clone(), until: plan.from, changed: changed.clone() };
+        self.earlier_plans = EarlierPlans::of(self.earlier_plans.all.iter().cloned().chain([earlier]));
+        let rows = plan.customers.rows().differing(before.customers.rows());
+        let dissolved = rows.filter(|(_, [_, is])| is.is_none()).map(|(row, _)| row);
         let until = self.slice(Time::start_of(plan.from));
         self.tree.dissolved.push((dissolved.map(|row| (row, ClassSet::ALL)).collect(), until));
-        self.tree.set_spared(&plan);
+        if plan.policy.never_block != before.policy.never_block {
+            self.tree.set_spared(&plan);
+        }
         let (customers, mut strays) = (&plan.customers, Vec::<Piece>::new());
-        for prefix in self.tree.prefixes() {
+        for prefix in self.tree.touching(&changed) {
             let owner = customers.covering(prefix).map(|id| (id, customers.row(id)));
-            let inside = |plan: &Plan| plan.customers.inside(prefix).map(|row| row.prefix).collect_vec();
+            let inside =
+                |plan: &Plan| plan.customers.rows().inside(prefix).map(|row| row.prefix).collect_vec();
             let is_same = inside(&plan) == inside(&before);
             let node = self.tree.nodes.get_mut(&prefix).expect("it is listed");
             let is_host = prefix.prefix_len() == prefix.max_prefix_len();
@@ -95,15 +122,19 @@ impl Detector {
                 self.tree.nodes[place].log.push(piece);
             }
         }
-        self.tree.prefixes().into_iter().for_each(|prefix| self.choose_totals(prefix));
-        self.read.clone().into_iter().for_each(|target| self.watch_target(target));
+        self.tree.touching(&changed).into_iter().for_each(|prefix| self.choose_totals(prefix));
+        let read = self.read.iter().filter(|target| !touching(&changed, **target).is_empty());
+        read.copied().collect_vec().into_iter().for_each(|target| self.watch_target(target));
         self.follow_limits();
         self.follow_customers(&before);
     }
 
     pub(super) fn forget_old_plans(&mut self) {
         let oldest = self.now.epoch() - i64::from(HORIZON / SECOND) - 1;
-        self.earlier_plans.retain(|earlier| earlier.until >= oldest);
+        let all = &self.earlier_plans.all;
+        if all.iter().any(|earlier| earlier.until < oldest) {
+            self.earlier_plans = EarlierPlans::of(all.iter().filter(|it| it.until >= oldest).cloned());
+        }
         let oldest = self.slice(Time::start_of(oldest));
         self.tree.dissolved.retain(|(rows, until)| !rows.is_empty() && *until >= oldest);
     }
@@ -112,7 +143,7 @@ impl Detector {
     pub(super) fn moved_in(&self, target: IpNet) -> Option<Slice> {
         let was_elsewhere =
             |plan: &Plan| plan.shard_for(target).is_some_and(|was| Some(was) != self.plan.shard_for(target));
-        let earlier = self.earlier_plans.iter().rfind(|earlier| was_elsewhere(&earlier.plan))?;
+        let earlier = self.earlier_plans.last_with(target, was_elsewhere)?;
         Some(self.slice(Time::start_of(earlier.until)))
     }
 
@@ -139,7 +170,7 @@ impl Detector {
             })
         };
         let lowered =
-            self.earlier_plans.iter().rfind(|it| was_higher(&it.plan)).map(|Earlier { plan, until }| {
+            self.earlier_plans.last_with(target, was_higher).map(|Earlier { plan, until, .. }| {
                 // A second that ends under the new limit is judged by it, unless its start was counted by other settings.
                 let (was, is) = (&plan.policy, &self.plan.policy);
                 let is_alike = was.trusted == is.trusted && was.exporters == is.exporters;

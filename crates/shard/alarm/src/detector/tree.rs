@@ -282,8 +282,14 @@ impl Tree {
         self.promoted.remove(&prefix);
     }
 
-    pub(super) fn prefixes(&self) -> Vec<IpNet> {
-        self.order.iter().copied().collect()
+    /// Those of its prefixes that lie inside one of some others or around it, in order.
+    pub(super) fn touching(&self, others: &[IpNet]) -> Vec<IpNet> {
+        let around = |other: &IpNet| std::iter::successors(Some(*other), IpNet::supernet);
+        let around = others.iter().flat_map(around).filter(|prefix| self.nodes.contains_key(prefix));
+        let mut all = Vec::from_iter(around.chain(others.iter().flat_map(|it| narrower(&self.order, *it))));
+        all.sort();
+        all.dedup();
+        all
     }
 
     pub(super) fn inside(&self, target: IpNet) -> impl Iterator<Item = &Node> {
@@ -396,7 +402,9 @@ impl Tree {
     ) {
         let only = (test == Test::Spared).then(|| inside(&self.spared, target).collect::<Aside>());
         let dissolved: Vec<(Aside, _)> =
-            self.dissolved.iter().map(|(rows, until)| (inside(rows, target).collect(), *until)).collect();
+            (self.dissolved.iter().filter(|(rows, _)| inside(rows, target).next().is_some()))
+                .map(|(rows, until)| (inside(rows, target).collect(), *until))
+                .collect();
         let has_node = self.nodes.contains_key(&target);
         for (prefix, node) in self.logs(target, row) {
             let (is_inside, is_aside) = (target.contains(&prefix), aside.within(prefix));

@@ -75,7 +75,7 @@ impl Outgoing {
         match self
             .alarms
             .get_mut(usize::from(kind.home))
-            .filter(|_| is_instant & kind.is_whole() & self.former.is_empty())
+            .filter(|_| is_instant & kind.is_whole() & (!kind.has_moved | self.former.is_empty()))
         {
             Some(alarm) => record.host.sign(
                 signs_of(alarm, traffic),
@@ -97,7 +97,8 @@ impl Outgoing {
         weights: Weights,
     ) {
         let (host, Some(kind)) = (record.host.into(), self.routes.kind(route)) else { return };
-        let (own, former) = (self.routes.shard(kind, host, u8::MAX), &self.former);
+        let (own, former) = (self.routes.shard(kind, host, u8::MAX), &self.former[..]);
+        let former = if kind.has_moved { former } else { &[] };
         weights.spread((record, traffic.last), &mut self.random, |slice, [of_host, of_subnet, of_row]| {
             let mut send = |shard, weights: [u8; 3]| {
                 if weights != [0; 3] {
@@ -142,6 +143,7 @@ impl Outgoing {
     pub(super) fn add_total(&mut self, total: Total, past: &Past<'_>) {
         let (host, lengths) = (total.target.addr(), [total.target.prefix_len()]);
         let present = shards(&self.routes, &self.former, host, &lengths);
+        let past = if self.routes.has_moved(host) { past } else { &Past::NONE };
         let earlier = past.shards(host, &lengths, slices(total.lag.into(), total.length), present.as_slice());
         for shard in present.chain(earlier) {
             alarm_for(&mut self.alarms, shard).totals.push(total);
@@ -167,11 +169,11 @@ impl Outgoing {
         let (host, Some(kind)) = (sum.host.into(), self.routes.kind(route)) else { return };
         let slices = slices(i64::from(sum.age) + i64::from(sum.lag), sum.length);
         let customers_home = kind.customer.map(|it| it.home).filter(|home| *home != kind.home);
-        if kind.is_whole() && customers_home.is_none() && self.former.is_empty() && !past.holds(slices.start)
-        {
+        let (former, past) = if kind.has_moved { (&self.former[..], past) } else { (&[][..], &Past::NONE) };
+        if kind.is_whole() && customers_home.is_none() && former.is_empty() && !past.holds(slices.start) {
             return self.push_sum(kind.home, run, sum);
         }
-        let mut present: SmallVec<[_; 4]> = shards(&self.routes, &self.former, host, &[u8::MAX, 0]).collect();
+        let mut present: SmallVec<[_; 4]> = shards(&self.routes, former, host, &[u8::MAX, 0]).collect();
         present.extend(customers_home.filter(|home| !present.contains(home)));
         for shard in past.shards(host, &[u8::MAX, 0], slices, present.as_slice()) {
             self.push_sum(shard, run, Sum { tag: sum.tag.doubted(), ..sum });

@@ -17,6 +17,8 @@ use crate::{HORIZON, slice_of};
 pub(super) struct Past<'a>(Vec<(Range<i64>, &'a Plan)>);
 
 impl<'a> Past<'a> {
+    pub(super) const NONE: Self = Self(Vec::new());
+
     pub(super) fn new(plans: &'a Plans, in_force: &Plan, read_at: Time) -> Self {
         let slice = |epoch: Epoch| slice_of(Time::start_of(epoch)) - slice_of(read_at);
         let ended = plans.iter().tuple_windows().filter(|(_, next)| next.version <= in_force.version);
@@ -42,7 +44,7 @@ impl<'a> Past<'a> {
         let mut shards = SmallVec::new();
         for (_, plan) in self.0.iter().filter(|(own, _)| own.start < slices.end && slices.start < own.end) {
             let Some(row) = plan.customers.owner(host) else { continue };
-            let place = plan.place(plan.customers.row(row));
+            let place = plan.place_of(plan.customers.rows().entry(row).prefix);
             for length in lengths {
                 let shard = place.shard_of(IpNet::new(host, *length).unwrap_or(host.into()));
                 shards.extend((!present.contains(&shard) && !shards.contains(&shard)).then_some(shard));

@@ -40,10 +40,12 @@ impl Chance {
 
 /// A row's chances for a host, a subnet and the row. A host's is the highest of any class, and a level that the row does
 /// not have has none. A packet's is in the upper half of each number, where it is read as a float as it stands.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct Chances([u32; 3]);
 
 impl Chances {
+    pub(super) const NONE: Self = Self([0; 3]);
+
     /// Each level's, in whichever unit is nearer to its limit.
     #[inline(always)]
     fn of(self, [packets, bytes]: [f32; 2]) -> f32x4 {

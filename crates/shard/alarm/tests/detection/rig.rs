@@ -166,7 +166,7 @@ impl Shard {
             from: 0,
             customers: rows.into(),
             shards: 1,
-            members,
+            members: members.into(),
             policy: Policy::default(),
         };
         let (plans, now) = (Plans::new(Arc::new(plan)), START.plus_ms(-3000));

@@ -58,8 +58,7 @@ impl Keeper {
 
     /// Call it when the plans or the store are new. A minute that is saved later is checked then.
     pub(super) fn doubt_minutes(&mut self) {
-        let news =
-            self.plans.newest().recounts().iter().rev().take_while(|it| it.version > self.checked_through);
+        let news = self.plans.newest().recounts().rev().take_while(|it| it.version > self.checked_through);
         self.unchecked.extend(news.map(|recount| recount.minute));
     }
 
@@ -80,7 +79,7 @@ impl Keeper {
         }
         self.supersede(outdated);
         // The last recount may change with every plan, which would be too many writes.
-        if let [.., done, _] = plan.recounts()
+        if let Some(done) = plan.recounts().nth_back(1)
             && self.unchecked.is_empty()
             && done.version > self.checked_through
             && self.write(|store| store.set_checked_through(done.version))

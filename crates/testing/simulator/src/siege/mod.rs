@@ -71,7 +71,7 @@ pub(crate) fn run(seed: u64) -> Outcome {
 }
 
 async fn play(script: Script, seed: u64) -> Siege {
-    let world = World::new(seed, script.plan.members.clone());
+    let world = World::new(seed, script.plan.members.to_vec());
     tracing::info!("{:?}, posted at {:?}, {:?}", script.edges, script.posted_at_ms, script.troubles);
     for it in script.streams.iter().filter(|it| it.pps > 0.0) {
         let (hosts, times) = (it.hosts[0]..=it.hosts[it.hosts.len() - 1], &it.times);

@@ -67,7 +67,7 @@ fn plan(shards: u16) -> Plan {
         from: 0,
         customers: Vec::from_iter(rows).into(),
         shards,
-        members: members(shards),
+        members: members(shards).into(),
         policy,
     }
 }

@@ -307,7 +307,7 @@ impl Script {
             from: 0,
             customers: rows.clone().into(),
             shards,
-            members,
+            members: members.into(),
             policy: Policy::default(),
         };
         if !dissolved.is_empty() || rows.iter().any(|row| row.customer == SELLER) {

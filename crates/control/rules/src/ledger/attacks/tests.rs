@@ -14,7 +14,14 @@ fn plan(version: u64, from: Epoch, customer: &str) -> Arc<Plan> {
     let customers =
         vec![Row { customer, prefix, limits, action, alert_only: false, by_protocol: false, escalation }]
             .into();
-    Arc::new(Plan { version, from, customers, shards: 1, members: Vec::new(), policy: Policy::default() })
+    Arc::new(Plan {
+        version,
+        from,
+        customers,
+        shards: 1,
+        members: Default::default(),
+        policy: Policy::default(),
+    })
 }
 
 /// The replicated state, fed as the controllers' log feeds it.

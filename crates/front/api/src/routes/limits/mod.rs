@@ -134,7 +134,7 @@ struct Saved {
 impl Saved {
     fn warnings(&self, customers: &Customers) -> impl Iterator<Item = String> + use<> {
         let first = |row: RowId| self.first_slices.get(&row).copied().unwrap_or(Epoch::MAX);
-        let later = customers.rows().iter().zip(0..).filter_map(|(row, id)| {
+        let later = customers.rows().with_ids().filter_map(|(row, id)| {
             let around = customers.covering(row.prefix.supernet()?)?;
             (first(around) < first(id)).then_some(row.prefix)
         });
@@ -177,7 +177,7 @@ fn by_row(
 /// addresses among the row's others. Peaks do not keep it apart.
 fn rows_with_exempt_traffic(Plan { customers, policy, .. }: &Plan) -> BTreeSet<RowId> {
     let families = BTreeSet::from_iter(policy.trusted.iter().map(|source| source.addr().is_ipv4()));
-    let rows = customers.rows().iter().zip(0..);
+    let rows = customers.rows().with_ids();
     let trusting = rows.filter(|(row, _)| families.contains(&row.prefix.addr().is_ipv4())).map(|(_, id)| id);
     let sparing = outermost(policy.never_block.iter().copied())
         .into_iter()

@@ -343,7 +343,7 @@ async fn floods(
         unusual.entry(customer).or_default().push((seconds, Flood::Alert));
     }
     for (id, own) in
-        (0..).zip(plan.customers.rows()).filter_map(|(id, row)| Some((id, unusual.get(&*row.customer)?)))
+        plan.customers.rows().with_ids().filter_map(|(row, id)| Some((id, unusual.get(&*row.customer)?)))
     {
         floods.entry(id).or_default().extend(own.iter().cloned());
     }
@@ -420,7 +420,7 @@ impl Learner {
             }
         };
         let is_own = |row: &Row| self.is_own(row);
-        for (row, id) in self.plan.customers.rows().iter().zip(0..) {
+        for (row, id) in self.plan.customers.rows().with_ids() {
             let history = self.histories.get(&id).unwrap_or(&idle);
             little_seen
                 .extend((!is_seen(row, id) || 2 * slices_of(row.prefix) < saved.len()).then_some(row.prefix));
@@ -548,7 +548,8 @@ mod tests {
         let text = format!("customer,prefix,host_pps\n{rows}");
         let file = floodwall_config::SourceFile { path: "customers.csv".into(), text };
         let customers = floodwall_config::parse_customers(&file, &Default::default()).unwrap();
-        let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
+        let plan =
+            Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Default::default(), policy });
         let (own, floods, flooded_inside, seen, loaded, held, hiding, unwatched, sight, histories, totals) =
             Default::default();
         Learner {

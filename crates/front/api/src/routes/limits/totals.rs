@@ -45,12 +45,8 @@ impl Totals {
         (is_own, is_seen): (impl Fn(&Row) -> bool, impl Fn(&Row, RowId) -> bool),
         edits: &mut RowEdits,
     ) -> Vec<Proposal> {
-        let rows = plan
-            .customers
-            .rows()
-            .iter()
-            .zip(0..)
-            .filter(|(row, _)| self.histories.contains_key(&row.customer));
+        let rows =
+            plan.customers.rows().with_ids().filter(|(row, _)| self.histories.contains_key(&row.customer));
         let (rows, with_exempt) =
             (rows.into_group_map_by(|(row, _)| &row.customer), rows_with_exempt_traffic(plan));
         let mut proposals = Vec::new();

@@ -58,18 +58,22 @@ type Settings = BTreeMap<String, String>;
 impl Differences {
     pub(in crate::routes) fn between(old: &Plan, new: &Plan, limit: usize) -> Self {
         let (mut all, limit) = (Self::default(), limit.min(MOST_LISTED));
-        let (was, is) =
-            (subjects(&old.policy, &old.members), subjects(&new.policy, &members_after(old, new)));
-        for pair in was.into_iter().merge_join_by(is, |old, new| old.0.cmp(&new.0)) {
-            all.note(pair, limit, |(subject, settings)| (subject, settings));
-        }
-        let (old, new) = (old.customers.rows().iter(), new.customers.rows());
-        for pair in old.merge_join_by(new, |old, new| old.prefix.cmp(&new.prefix)) {
-            if !matches!(pair, EitherOrBoth::Both(old, new) if old == new) {
-                let (old, new) = pair.left_and_right();
-                all.customers.extend(old.into_iter().chain(new).map(|row| row.customer.clone()));
+        if old.policy != new.policy || old.members != new.members {
+            let (was, is) =
+                (subjects(&old.policy, &old.members), subjects(&new.policy, &members_after(old, new)));
+            for pair in was.into_iter().merge_join_by(is, |old, new| old.0.cmp(&new.0)) {
+                all.note(pair, limit, |(subject, settings)| (subject, settings));
             }
-            all.note(pair, limit, describe);
+        }
+        for (_, rows) in new.customers.rows().differing(old.customers.rows()) {
+            all.customers.extend(rows.iter().flatten().map(|row| row.customer().into()));
+            let pair = match rows.map(|row| row.map(|it| it.to_row())) {
+                [Some(old), Some(new)] => EitherOrBoth::Both(old, new),
+                [Some(old), None] => EitherOrBoth::Left(old),
+                [None, Some(new)] => EitherOrBoth::Right(new),
+                [None, None] => continue,
+            };
+            all.note(pair.as_ref(), limit, describe);
         }
         all
     }

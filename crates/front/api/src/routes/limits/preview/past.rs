@@ -351,7 +351,7 @@ mod tests {
             let file = SourceFile { path: "customers.csv".into(), text };
             let (customers, policy) =
                 (parse_customers(&file, &LimitTable::default()).unwrap(), policy.clone());
-            Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy }
+            Plan { version: 1, from: 0, customers, shards: 1, members: Default::default(), policy }
         });
         Replay::new(Trial::new(plan, in_force.into()).into(), Unwatched::default())
     }

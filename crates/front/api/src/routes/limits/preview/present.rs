@@ -361,7 +361,8 @@ mod tests {
         let file = SourceFile { path: "customers.csv".into(), text };
         let customers = parse_customers(&file, &LimitTable::default()).unwrap();
         let policy = Policy { never_block: vec!["10.0.1.7/32".parse().unwrap()].into(), ..Policy::default() };
-        let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
+        let plan =
+            Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Default::default(), policy });
         let count =
             |key: &str, packets| traffic::Row::from((key.to_owned(), Count { packets, ..Count::ZERO }));
         for (own, blocks) in [(290_000, 0), (310_000, 2)] {
@@ -388,7 +389,8 @@ mod tests {
         let file = SourceFile { path: "customers.csv".into(), text };
         let (customers, policy) =
             (parse_customers(&file, &LimitTable::default()).unwrap(), Policy::default());
-        let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
+        let plan =
+            Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Default::default(), policy });
         let second = Second {
             trial: Trial::new(Plan::clone(&plan), plan).into(),
             epoch: 0,
