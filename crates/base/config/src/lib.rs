@@ -44,8 +44,9 @@ use floodwall_model::{Customers, Member, Plan, Role};
 
 pub use base::Turn;
 pub use customers::{
-    Cells, Owners, RowEdits, RowKey, Synced, as_text_cell, edit_rows, idle_defaults, ignored_columns,
-    is_setting, is_total, parse_customers, rows_of, settings_of, sync_rows, write_customers,
+    Cells, Excerpt, LineChanges, NameKey, Owners, Revisions, RowEdits, RowKey, Scope, Sheet, Synced,
+    as_text_cell, changed_customers, edit_rows, idle_defaults, ignored_columns, is_setting, is_total,
+    merge_customers, parse_customers, rows_of, settings_of, sync_rows, write_customers,
 };
 pub use download::{keeps_changes, split_download};
 pub use error::Error;
@@ -173,6 +174,11 @@ impl Config {
     /// The same, unless the file has more than so many rows.
     pub fn plan_with_at_most(&self, customers: &SourceFile, rows: usize) -> Result<Plan, Error> {
         Ok(self.plan_of(customers::parse_at_most(customers, &self.file.limits, rows)?))
+    }
+
+    /// The rows of an [`Excerpt`], which may be none.
+    pub fn part_with(&self, excerpt: &SourceFile) -> Result<Customers, Error> {
+        customers::parse_any(excerpt, &self.file.limits, usize::MAX)
     }
 
     /// The plan with these customers.

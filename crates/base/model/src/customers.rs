@@ -49,6 +49,14 @@ impl Row {
         self.tightest(target, Limits::chosen)
     }
 
+    /// Its part of a [plan's](crate::Plan::footprint).
+    pub fn footprint(&self) -> usize {
+        240 + 4 * self.customer.len()
+            + 32 * self.limits.by_class.len()
+            + 64 * self.limits.extras.iter().len()
+            + self.limits.communities().map_or(0, |it| 32 + 64 * it.len())
+    }
+
     fn tightest(&self, target: IpNet, limit: fn(&Limits, Level) -> Limit) -> Limit {
         (Level::ALL.into_iter())
             .filter(|level| self.target(*level, target.addr()) == target)

@@ -16,9 +16,10 @@ const MOST: usize = if cfg!(test) { 4 } else { 96 };
 /// Each part but the first is behind the least key that it may hold. None is empty.
 type Parts<K, T> = Vec<(K, Arc<T>)>;
 type Page<K, V> = Vec<(K, V)>;
+type Volume<K, V> = Parts<K, Page<K, V>>;
 
 pub struct Paged<K, V> {
-    volumes: Arc<Parts<K, Parts<K, Page<K, V>>>>,
+    volumes: Arc<Parts<K, Volume<K, V>>>,
     len: usize,
 }
 

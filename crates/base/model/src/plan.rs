@@ -4,12 +4,15 @@
 //! seconds after it is agreed, so each window is counted under exactly one.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Customers, Epoch, Limit, List, Percent, Place, Row, RowChanges, RowsPrint, routers};
+use crate::{
+    Customers, EVERYWHERE, Epoch, Limit, List, Percent, Place, Row, RowChanges, RowsPrint, outermost,
+    routers, touching,
+};
 
 /// A node's name, which its certificate carries.
 pub type NodeName = Arc<str>;
@@ -185,14 +188,13 @@ impl Plan {
     /// About how many bytes it costs a controller, which has each name in its log and its snapshot too. The
     /// controllers decide by this, so it is the same on every machine.
     pub fn footprint(&self) -> usize {
+        let rows = self.customers.rows().entries().map(|row| row.cells().footprint());
+        rows.sum::<usize>() + self.footprint_of_settings()
+    }
+
+    /// The same without the rows.
+    pub fn footprint_of_settings(&self) -> usize {
         let Policy { never_block, trusted, exporters, .. } = &self.policy;
-        let rows = self.customers.rows().entries().map(|entry| {
-            let row = entry.cells();
-            240 + 4 * row.customer.len()
-                + 32 * row.limits.by_class.len()
-                + 64 * row.limits.extras.iter().len()
-                + row.limits.communities().map_or(0, |it| 32 + 64 * it.len())
-        });
         let routers = exporters.routers.iter().map(|router| {
             let labels = router.labels().map(|label| 60 + 4 * label.len());
             100 + 4 * router.external_interfaces.len()
@@ -200,7 +202,7 @@ impl Plan {
                 + labels.sum::<usize>()
         });
         let members = self.members.iter().map(|member| 200 + member.peer.len() + member.http.len());
-        rows.chain(routers).chain(members).sum::<usize>()
+        routers.chain(members).sum::<usize>()
             + 20 * (never_block.len() + trusted.len() + exporters.allowed.len())
     }
 
@@ -214,15 +216,61 @@ impl Plan {
 }
 
 /// The plans that recent and coming windows use, oldest first. Never empty.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Plans {
-    earlier: Arc<Vec<Arc<Plan>>>,
+    earlier: Arc<Vec<Earlier>>,
     newest: Arc<Plan>,
+    /// Where any of them differs from the next.
+    changed: Arc<OnceLock<Vec<IpNet>>>,
 }
+
+#[derive(Clone, Debug)]
+struct Earlier {
+    plan: Arc<Plan>,
+    /// Where the next differs.
+    changed: Arc<OnceLock<Vec<IpNet>>>,
+}
+
+impl PartialEq for Plans {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
+impl Eq for Plans {}
 
 impl Plans {
     pub fn new(plan: Arc<Plan>) -> Self {
-        Self { earlier: Arc::default(), newest: plan }
+        Self { earlier: Arc::default(), newest: plan, changed: Arc::default() }
+    }
+
+    /// Each plan but the oldest, and where it differs from the one before.
+    fn steps(&self) -> impl Iterator<Item = (&Arc<Plan>, &[IpNet])> {
+        let steps = self.earlier.iter().zip(self.iter().skip(1));
+        steps.map(|(Earlier { plan, changed }, next)| {
+            // One that overtakes the plan before it takes that one's place everywhere.
+            let differences =
+                || if next.from < plan.from { EVERYWHERE.into() } else { next.differs_in(plan) };
+            (next, &changed.get_or_init(differences)[..])
+        })
+    }
+
+    /// Where the newest plan differs from the one before.
+    pub fn last_changed(&self) -> &[IpNet] {
+        self.steps().last().map_or(&EVERYWHERE, |(_, changed)| changed)
+    }
+
+    /// The same without those that say of a target just what the one before does. There can be hundreds of those.
+    pub fn on(&self, target: IpNet) -> Self {
+        let changed = self.changed.get_or_init(|| outermost(self.steps().flat_map(|(_, all)| all).copied()));
+        let mut plans = Self::new(self.oldest().clone());
+        if *changed == EVERYWHERE {
+            return self.clone();
+        } else if !touching(changed, target).is_empty() {
+            let bearing = self.steps().filter(|(_, changed)| !touching(changed, target).is_empty());
+            bearing.for_each(|(plan, _)| plans.push(plan.clone()));
+        }
+        plans
     }
 
     /// `None` if there are none.
@@ -236,7 +284,9 @@ impl Plans {
     /// Adds a plan, unless it is no newer than the newest.
     pub fn push(&mut self, plan: Arc<Plan>) {
         if plan.version > self.newest.version {
-            Arc::make_mut(&mut self.earlier).push(std::mem::replace(&mut self.newest, plan));
+            let plan = std::mem::replace(&mut self.newest, plan);
+            Arc::make_mut(&mut self.earlier).push(Earlier { plan, changed: Arc::default() });
+            self.changed = Arc::default();
         }
     }
 
@@ -245,7 +295,7 @@ impl Plans {
     }
 
     pub fn oldest(&self) -> &Arc<Plan> {
-        self.earlier.first().unwrap_or(&self.newest)
+        self.earlier.first().map_or(&self.newest, |it| &it.plan)
     }
 
     /// The plan under which a window is counted. The oldest plan also stands for the time before it.
@@ -259,7 +309,7 @@ impl Plans {
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Arc<Plan>> {
-        self.earlier.iter().chain([&self.newest])
+        self.earlier.iter().map(|it| &it.plan).chain([&self.newest])
     }
 
     /// Forgets the plans that no window from `epoch` on uses.
@@ -269,7 +319,7 @@ impl Plans {
 
     /// Forgets the plans before this version, except the newest.
     pub fn keep_from(&mut self, version: u64) {
-        Arc::make_mut(&mut self.earlier).retain(|plan| plan.version >= version);
+        Arc::make_mut(&mut self.earlier).retain(|it| it.plan.version >= version);
     }
 }
 

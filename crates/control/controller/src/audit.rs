@@ -3,8 +3,11 @@
 //! Every snapshot holds it whole, so it needs a bound. Yet nobody may hide a deed by making more of them. So older
 //! entries are compressed, and make room only once they are [`KEEP_DAYS`] old. While the log is full of younger ones, the
 //! tokens that are filling it are refused.
+//!
+//! Programs change single rows all day, and would fill it in a day. So the oldest of those entries are first folded into
+//! one for each token and page, which says how many there were and since when.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use floodwall_model::Time;
@@ -21,6 +24,9 @@ const PAGE_ENTRIES: usize = 1000;
 const MOST_PAGE_BYTES: usize = 16 << 20;
 /// A token is filling the log if it has made more of the recent entries than this.
 const FAIR_SHARE: usize = 1000;
+
+/// The actions that put and remove one row.
+pub const ROW_ACTIONS: [&str; 2] = ["set-row", "remove-row"];
 
 /// A line of the audit log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +45,13 @@ pub struct Entry {
 pub(crate) struct Page {
     latest: Time,
     packed: Packed<Arc<Entry>>,
+    /// It has entries of single rows, which can be folded.
+    #[serde(default)]
+    has_rows: bool,
+}
+
+fn is_of_row(entry: &Entry) -> bool {
+    ROW_ACTIONS.contains(&&*entry.action)
 }
 
 impl Page {
@@ -46,7 +59,27 @@ impl Page {
         Self {
             latest: entries.iter().map(|entry| entry.at).max().unwrap_or_default(),
             packed: Packed::new(entries),
+            has_rows: entries.iter().any(|entry| is_of_row(entry)),
         }
+    }
+
+    fn fold(&mut self) {
+        let (rows, mut kept): (Vec<_>, _) =
+            self.packed.unpack().into_iter().partition(|entry| is_of_row(entry));
+        let mut by_token = BTreeMap::<_, Vec<_>>::new();
+        rows.iter().for_each(|entry| by_token.entry(&entry.by).or_default().push(entry));
+        kept.extend(by_token.into_values().map(|all| {
+            let (first, last) = (all[0], all[all.len() - 1]);
+            let subject = format!(
+                "{} changes in {} s, from entry {}",
+                all.len(),
+                last.at.ms_since(first.at) / 1000,
+                first.number
+            );
+            Arc::new(Entry { action: "change-rows".into(), subject, ..Entry::clone(last) })
+        }));
+        kept.sort_by_key(|entry| entry.number);
+        *self = Self::new(&kept);
     }
 
     fn is_old(&self, now: Time) -> bool {
@@ -75,6 +108,14 @@ impl AuditLog {
             let mut bytes = bytes_of(self.pages.iter());
             while let Some(page) = self.pages.pop_front_if(|it| bytes > MOST_PAGE_BYTES && it.is_old(at)) {
                 bytes -= page.packed.bytes();
+            }
+            for page in self.pages.iter_mut().filter(|page| page.has_rows) {
+                if bytes <= MOST_PAGE_BYTES {
+                    break;
+                }
+                bytes -= page.packed.bytes();
+                page.fold();
+                bytes += page.packed.bytes();
             }
         }
     }
@@ -118,6 +159,24 @@ mod tests {
         let state: State = postcard::from_bytes(&postcard::to_stdvec(&state).unwrap()).unwrap();
         assert!(state.access.log().map(|entry| entry.number).eq((1..=120_500).rev()));
         assert!(state.access.log.has_room_for("night shift", Time(0)));
+    }
+
+    #[test]
+    fn changes_of_single_rows_never_fill_the_log_and_each_stays_counted() {
+        let (mut log, mut rng) = (AuditLog::default(), SmallRng::seed_from_u64(1));
+        log.record(deed("ana", "kept".into()), Time(0));
+        for _ in 0..120_000 {
+            let row =
+                Deed { action: "set-row".into(), ..deed("feed", Alphanumeric.sample_string(&mut rng, 500)) };
+            log.record(row, Time(0));
+        }
+        assert!(log.has_room_for("feed", Time(0)));
+        let all = Vec::from_iter(log.into_latest_first());
+        let count = |it: &Arc<Entry>| {
+            it.subject.split_once(" changes in").map_or(1, |(count, _)| count.parse().unwrap())
+        };
+        assert_eq!((all.iter().map(count).sum::<usize>(), &*all[all.len() - 1].comment), (120_001, "kept"));
+        assert!(all.len() < 120_000 && all.is_sorted_by(|later, earlier| later.number > earlier.number));
     }
 
     #[test]

@@ -35,9 +35,11 @@ pub async fn keep_balanced(controller: Handle) {
     }
 }
 
-/// The newest plan's version and the moves that it calls for, if there are any and this controller leads.
+/// A settled second's plan's version and the moves that it calls for, if there are any and this controller leads.
 async fn look(controller: &Handle, traffic: &Reader<Shards>) -> Option<(u64, Vec<Place>)> {
-    let (plan, epoch) = (controller.plans()?.newest().clone(), controller.now().epoch() - SETTLED_AFTER);
+    let epoch = controller.now().epoch() - SETTLED_AFTER;
+    // The move is refused if that plan has since been replaced, and not just amended.
+    let plan = controller.plans()?.at(epoch).clone();
     if plan.shards < 2 || epoch < plan.from || controller.leader()? != *controller.name() {
         return None;
     }

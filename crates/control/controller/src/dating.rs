@@ -3,6 +3,9 @@
 //! A plan that was dated as it was proposed could be committed after that second, when the replicas had long completed its
 //! windows under the plan before. So a plan is committed with no date, and every controller tells the replicas of it. Once
 //! they have promised to wait for it, the leader commits a date. If that comes late, the windows since are partial.
+//!
+//! Each plan costs every node some work. So when amendments keep coming, they are *gathered*: the leader commits a date, all that
+//! come in the next second share it, and their one plan is handed out after that. Their writers learn the date at once.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -10,22 +13,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_consensus::Unavailable;
-use floodwall_model::{Epoch, Plan, Time};
+use floodwall_model::{Epoch, Instant, Plan, Time};
 use floodwall_node::NodeHealth;
 use floodwall_wire::link::Undated;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::state::Change;
-use crate::{Error, Handle, Reloaded};
+use crate::{Error, Handle, Registry, Reloaded};
 
 /// A plan takes effect this many seconds after it is dated, so that every node has it in time even if it is the next
 /// leader that commits the date.
 const LEAD_SECONDS: Epoch = 6;
 /// The same for the files that the controllers start with. They do not serve meanwhile.
 const START_LEAD_SECONDS: Epoch = 3;
-/// And a second later for each this many customer rows.
-const ROWS_A_SECOND: usize = 20_000;
+/// And a second later for each this many bytes of [`weight`], which is about 100,000 changed rows.
+const BYTES_A_SECOND: usize = 25_000_000;
+/// A small plan weighs this much, which bounds the number of kept plans too.
+const LEAST_BYTES: usize = 400_000;
+/// Plans of amendments are handed out this far apart on average, and so many in a row at once.
+const BETWEEN_PLANS: Duration = Duration::from_secs(1);
+const AT_ONCE: u32 = 10;
 /// A plan that is due later than this was dated by a wrong clock.
 const LONGEST_LEAD_SECONDS: Epoch = 60;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
@@ -38,41 +46,139 @@ pub(crate) enum Cause {
     Reload,
     /// It differs from the plan before only in some rows' places.
     Move,
+    Amendment,
 }
 
-/// A committed plan, whose `from` is only the earliest that it may get.
+/// About how many bytes a plan adds to each node's memory, beside the one before. It is the same on every machine.
+pub(crate) fn weight(plan: &Plan, before: &Plan) -> usize {
+    let rows = plan.customers.rows().differing(before.customers.rows()).filter_map(|(_, [_, row])| row);
+    let is_alike = plan.members == before.members && plan.policy == before.policy;
+    let rest = if is_alike { 0 } else { plan.footprint_of_settings() };
+    LEAST_BYTES.max(rest + rows.map(|row| row.cells().footprint()).sum::<usize>())
+}
+
+/// A committed plan, whose `from` is only the earliest that it may get, unless it is being gathered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Waiting {
-    pub(crate) plan: Arc<Plan>,
+pub(crate) struct Waiting<P = Arc<Plan>> {
+    pub(crate) plan: P,
     pub(crate) cause: Cause,
     /// The names that it gives to new customers. They stay given if it gives way to a later plan.
     pub(crate) newcomers: BTreeSet<String>,
+    pub(crate) weight: usize,
+    /// What the replicas have promised, if it has its date and takes in further amendments.
+    pub(crate) gathers: Option<Undated>,
+}
+
+impl<P> Waiting<P> {
+    fn with<Q>(self, plan: Q) -> Waiting<Q> {
+        let Self { cause, newcomers, weight, gathers, .. } = self;
+        Waiting { plan, cause, newcomers, weight, gathers }
+    }
+}
+
+/// Each waiting plan is stored as its difference from the one before.
+pub(crate) mod stored {
+    use floodwall_model::Difference;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::Waiting;
+
+    pub(crate) fn serialize<S: Serializer>(all: &[Waiting], serializer: S) -> Result<S::Ok, S::Error> {
+        let steps = Difference::chain(all.iter().map(|it| &it.plan));
+        Vec::from_iter(all.iter().zip(steps).map(|(it, step)| it.clone().with(step))).serialize(serializer)
+    }
+
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Waiting>, D::Error> {
+        let all = Vec::<Waiting<Difference>>::deserialize(deserializer)?;
+        let plans = Difference::unchain(all.iter().map(|it| it.plan.clone()).collect());
+        let plans = plans.ok_or(serde::de::Error::custom("the plans do not follow one another"))?;
+        Ok(all.into_iter().zip(plans).map(|(it, plan)| it.with(plan)).collect())
+    }
 }
 
 impl Waiting {
-    pub(crate) fn new(plan: Plan, cause: Cause, at: Time) -> Self {
-        Self {
-            plan: Plan { from: earliest(&plan, cause, at), ..plan }.into(),
-            cause,
-            newcomers: BTreeSet::new(),
-        }
+    pub(crate) fn new(plan: Plan, before: &Plan, cause: Cause, at: Time) -> Self {
+        let weight = weight(&plan, before);
+        let plan = Plan { from: earliest(weight, cause, at), ..plan }.into();
+        Self { plan, cause, newcomers: BTreeSet::new(), weight, gathers: None }
     }
 
     pub(crate) fn undated(&self) -> Undated {
-        Undated { version: self.plan.version, from: self.plan.from }
+        self.gathers.unwrap_or(Undated { version: self.plan.version, from: self.plan.from })
+    }
+
+    /// Takes the place of the plan before it. The whole is a move or an amendment only if both are.
+    fn absorb(mut self, earlier: Self) -> Self {
+        self.newcomers.extend(earlier.newcomers);
+        self.weight = self.weight.max(earlier.weight);
+        if self.cause == Cause::Move {
+            self.cause = earlier.cause;
+        }
+        self
+    }
+
+    fn dated(mut self, from: Epoch) -> Self {
+        Arc::make_mut(&mut self.plan).from = from;
+        self
     }
 
     /// Its date, given the replicas' promise and that of the plan before. Only an edit overtakes a plan that a wrong clock dated.
-    pub(crate) fn date(&self, promised: Epoch, ahead: Epoch, at: Time) -> Epoch {
+    fn date(&self, promised: Epoch, ahead: Epoch, at: Time) -> Epoch {
         let waits = self.cause == Cause::Move || ahead <= at.epoch() + LONGEST_LEAD_SECONDS;
-        let own = earliest(&self.plan, self.cause, at).max(self.plan.from).max(promised);
+        let own = earliest(self.weight, self.cause, at).max(self.plan.from).max(promised);
         if waits { own.max(ahead) } else { own }
     }
 }
 
-fn earliest(plan: &Plan, cause: Cause, at: Time) -> Epoch {
+fn earliest(weight: usize, cause: Cause, at: Time) -> Epoch {
     let least = if cause == Cause::Start { START_LEAD_SECONDS } else { LEAD_SECONDS };
-    at.epoch() + least + (plan.customers.rows().len() / ROWS_A_SECOND) as Epoch
+    at.epoch() + least + (weight / BYTES_A_SECOND) as Epoch
+}
+
+impl Registry {
+    /// The plan that has its date, and is yet to be handed out.
+    pub fn gathered(&self) -> Option<&Arc<Plan>> {
+        self.waiting.first().filter(|it| it.gathers.is_some()).map(|it| &it.plan)
+    }
+
+    /// Adds an amendment's plan. It joins the one that is being gathered, unless that one's date has come too near.
+    pub(crate) fn wait(&mut self, new: Waiting, at: Time) {
+        let is_open = |last: &mut Waiting| {
+            last.gathers.is_some() && last.plan.from + 1 >= earliest(new.weight, new.cause, at)
+        };
+        let joined = match self.waiting.pop_if(is_open) {
+            Some(last) => Waiting { gathers: last.gathers, ..new.dated(last.plan.from) }.absorb(last),
+            None => new,
+        };
+        self.waiting.push(joined);
+    }
+
+    /// Takes the first so many waiting plans as one, with its date.
+    fn take(&mut self, count: usize, promised: Undated, at: Time) -> Option<Waiting> {
+        let ahead = self.dated()?.from;
+        let all = self.waiting.drain(..count).reduce(|earlier, later| later.absorb(earlier))?;
+        let from = if all.gathers.is_some() { all.plan.from } else { all.date(promised.from, ahead, at) };
+        Some(all.dated(from))
+    }
+
+    /// The plan to hand out for a promise: the gathered one, or else the last up to that version.
+    pub(crate) fn take_due(&mut self, promised: Undated, at: Time) -> Option<Waiting> {
+        let count = self.waiting.partition_point(|it| it.undated().version <= promised.version);
+        self.take(if self.gathered().is_some() { count.min(1) } else { count }, promised, at)
+    }
+
+    /// Dates the amendments that wait first, and begins to gather more with them.
+    pub(crate) fn gather(&mut self, promised: Undated, at: Time) {
+        let first = self.waiting.first().map(Waiting::undated).filter(|it| it.version <= promised.version);
+        let count = self.waiting.iter().take_while(|it| it.cause == Cause::Amendment).count();
+        // It is handed out up to a second later.
+        if self.gathered().is_none()
+            && let Some(first) = first
+            && let Some(all) = self.take(count, promised, at.plus_ms(1000))
+        {
+            self.waiting.insert(0, Waiting { gathers: Some(first), ..all });
+        }
+    }
 }
 
 /// The second from which a shard completes no window without a plan, or `None` if it has yet to promise that.
@@ -92,7 +198,7 @@ fn due(handle: &Handle) -> Option<Undated> {
     handle.registry(|registry| {
         let dated = registry.dated()?;
         registry.waiting.iter().rev().find_map(|waiting| {
-            let version = waiting.plan.version;
+            let version = waiting.undated().version;
             let of_shard = |shard| {
                 promise(version, dated.replicas(shard).filter_map(|it| handle.roster().get(&it.name)))
             };
@@ -105,11 +211,29 @@ fn due(handle: &Handle) -> Option<Undated> {
 
 pub(crate) async fn date_plans(handle: &Handle) -> Infallible {
     let mut state = handle.0.state.clone();
+    // When the plans so far would all have been handed out, had they kept their distance.
+    let mut busy_until: Option<Instant> = None;
     loop {
         drop(state.wait_for(|state| !state.registry.waiting.is_empty()).await);
-        let leads = handle.leader().as_ref() == Some(handle.name());
-        if let Some(plan) = due(handle).filter(|_| leads) {
-            drop(handle.propose(Change::Date(plan)).await);
+        let (leads, now) = (handle.leader().as_ref() == Some(handle.name()), handle.0.clock.instant());
+        let (gathered, are_amendments) = handle.registry(|it| {
+            (
+                it.waiting.first().and_then(|it| it.gathers),
+                it.waiting.iter().all(|it| it.cause == Cause::Amendment),
+            )
+        });
+        let is_early =
+            are_amendments && busy_until.is_some_and(|until| until > now + BETWEEN_PLANS * AT_ONCE);
+        match gathered.or_else(|| due(handle)).filter(|_| leads) {
+            Some(plan) if !is_early => {
+                busy_until = Some(
+                    busy_until.map_or(now, |it| it.max(now)).min(now + BETWEEN_PLANS * AT_ONCE)
+                        + BETWEEN_PLANS,
+                );
+                drop(handle.propose(Change::Date(plan)).await);
+            }
+            Some(plan) if gathered.is_none() => drop(handle.propose(Change::Gather(plan)).await),
+            _ => {}
         }
         sleep(LOOK_EVERY).await;
     }
@@ -118,13 +242,24 @@ pub(crate) async fn date_plans(handle: &Handle) -> Infallible {
 impl Handle {
     /// Returns once a committed revision has its date, and puts that in.
     pub(crate) async fn await_date(&self, revision: Reloaded) -> Result<Reloaded, Error> {
-        let mut state = self.0.state.clone();
-        let dated = state.wait_for(|it| it.registry.has_dated(revision.version));
-        let state =
-            timeout(DATED_WITHIN, dated).await.ok().and_then(Result::ok).ok_or(Unavailable::Interrupted)?;
-        Ok(Reloaded {
-            from: state.registry.date_of(revision.version).unwrap_or(0).max(revision.from),
-            ..revision
-        })
+        let (mut state, mut date) = (self.0.state.clone(), None);
+        let dated = state.wait_for(|it| {
+            date = it.registry.date_of(revision.version);
+            date.is_some()
+        });
+        drop(timeout(DATED_WITHIN, dated).await);
+        Ok(Reloaded { from: date.ok_or(Unavailable::Interrupted)?.max(revision.from), ..revision })
+    }
+
+    /// Returns once this controller has handed out the amendments that are being gathered, if they bear on something. Until
+    /// then they are acknowledged, and not among its [plans](Self::plans).
+    pub async fn await_gathered(&self, bears: impl FnOnce(&Plan, &Plan) -> bool) {
+        let both = self.registry(|it| it.gathered().cloned().zip(it.dated().cloned()));
+        if let Some((gathered, _)) = both.filter(|(gathered, dated)| bears(gathered, dated)) {
+            let mut plans = self.0.plans.subscribe();
+            let has_come =
+                plans.wait_for(|it| it.as_ref().is_some_and(|it| it.newest().version >= gathered.version));
+            drop(timeout(DATED_WITHIN, has_come).await);
+        }
     }
 }

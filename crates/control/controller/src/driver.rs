@@ -248,7 +248,11 @@ impl Driver {
         let drains = self.handle.drains();
         // Edited files have taken effect by the time that a restarted cluster says it is ready.
         let now = env.clock.now().epoch();
-        let is_imminent = |plans: &Plans| (1..=IMMINENT_SECONDS).contains(&(plans.newest().from - now));
+        let started = self.handle.started_version();
+        let is_imminent = |plans: &Plans| {
+            let own = plans.iter().find(|it| Some(it.version) >= started).unwrap_or(plans.newest());
+            (1..=IMMINENT_SECONDS).contains(&(own.from - now))
+        };
         let plans = self.handle.0.plans.borrow();
         // With no leader, it could not hear that a drain has been ended.
         let current = plans.as_ref().filter(|_| leader.is_some()).map(|plans| &**plans.newest());

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use floodwall_config::{CONFIG_FILE, Config, SourceFile};
+use floodwall_config::{CONFIG_FILE, Config, Sheet, SourceFile};
 use floodwall_model::Plan;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
+
+use crate::Touched;
 
 /// The plan that some files were edited from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,21 +65,39 @@ impl From<Plan> for Files {
 
 /// The texts of the configuration file and the customer file, compressed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PackedTexts([Bytes; 2]);
+pub struct PackedTexts {
+    /// As they were last loaded whole.
+    loaded: [Bytes; 2],
+    /// The customer file's lines that have been amended since.
+    pub revisions: floodwall_config::Revisions,
+}
 
 impl PackedTexts {
     pub fn new(config: &str, customers: &str) -> Self {
         let pack = |text: &str| zstd::encode_all(text.as_bytes(), 0).expect("writing to memory cannot fail");
-        Self([config, customers].map(|text| pack(text).into()))
+        Self { loaded: [config, customers].map(|text| pack(text).into()), revisions: Default::default() }
+    }
+
+    pub fn as_loaded(&self) -> Self {
+        Self { loaded: self.loaded.clone(), revisions: Default::default() }
+    }
+
+    pub fn were_loaded_as(&self, other: &Self) -> bool {
+        self.loaded.iter().zip(&other.loaded).all(|(own, its)| std::ptr::eq(&**own, &**its) || own == its)
     }
 
     /// The configuration, then the customers.
     pub fn unpack(&self) -> [String; 2] {
-        self.0.each_ref().map(unpack)
+        let [config, text] = self.loaded.each_ref().map(unpack);
+        if self.revisions.is_empty() {
+            return [config, text];
+        }
+        let sheet = Sheet::new(SourceFile { path: Default::default(), text });
+        [config, sheet.expect("only a file that can be read is amended").text(&self.revisions)]
     }
 
     pub fn config(&self) -> String {
-        unpack(&self.0[0])
+        unpack(&self.loaded[0])
     }
 
     /// `None` if an earlier release accepted them and this one does not.
@@ -86,11 +106,9 @@ impl PackedTexts {
         Config::parse(config).ok()?.plan_with(&customers).ok()
     }
 
-    /// Leaves out the configuration's blank lines, its line ends and its path to the customer file, which are each folder's own.
     pub(crate) fn digest(&self) -> u64 {
         let ([config, customers], mut hash) = (self.unpack(), Xxh3::new());
-        let is_path = |line: &&str| line.split_once('=').is_some_and(|(key, _)| key.trim() == "customers");
-        for line in config.lines().filter(|line| !is_path(line) && !line.trim().is_empty()) {
+        for line in shared_lines(&config) {
             hash.update(line.as_bytes());
             hash.update(b"\n");
         }
@@ -100,8 +118,14 @@ impl PackedTexts {
     }
 
     pub(crate) fn size(&self) -> usize {
-        self.0.iter().map(Bytes::len).sum()
+        self.loaded.iter().map(Bytes::len).sum::<usize>() + 80 * self.revisions.len()
     }
+}
+
+/// A configuration without its blank lines, its line ends and its path to the customer file, which are each folder's own.
+pub fn shared_lines(config: &str) -> impl Iterator<Item = &str> {
+    let is_path = |line: &str| line.split_once('=').is_some_and(|(key, _)| key.trim() == "customers");
+    config.lines().filter(move |line| !is_path(line) && !line.trim().is_empty())
 }
 
 fn unpack(packed: &Bytes) -> String {
@@ -124,6 +148,8 @@ pub struct Draft {
     pub(crate) rowless: BTreeSet<String>,
     /// The operator has confirmed it, even if it leaves a router unheard.
     pub allows_removal: bool,
+    /// Whose cells differ from those of the revision with this version.
+    pub touched: Option<(u64, Touched)>,
 }
 
 impl Draft {
@@ -134,7 +160,7 @@ impl Draft {
         plan.customers.take_ids(&Default::default());
         let meaning = plan.meaning();
         let digest = texts.as_ref().map_or(meaning, PackedTexts::digest);
-        Self { plan, meaning, digest, base, route, rowless, texts, allows_removal: false }
+        Self { plan, meaning, digest, base, route, rowless, texts, allows_removal: false, touched: None }
     }
 
     pub fn meaning(&self) -> u64 {

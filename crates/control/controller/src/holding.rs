@@ -5,9 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 
-use floodwall_model::{CustomerId, Epoch, Plan, Time};
+use floodwall_model::{CustomerId, Epoch, Paged, Plan, Time};
 use serde::{Deserialize, Serialize};
 
 /// The default is a customer from before there were ids.
@@ -29,9 +28,9 @@ impl Default for Holder {
 pub(crate) struct Holders {
     /// The latest holder of each name, also if it has left. Inherited ones have no entry.
     #[serde(default)]
-    by_name: Arc<BTreeMap<String, Holder>>,
+    by_name: Paged<String, Holder>,
     /// The names that may have been somebody else's, each with the second from which it has not.
-    reused_from: Arc<BTreeMap<String, Epoch>>,
+    reused_from: Paged<String, Epoch>,
     /// The customers that have lost their last prefix, and are still in the file by their defaults.
     #[serde(default)]
     resting: BTreeSet<String>,
@@ -44,27 +43,51 @@ pub(crate) struct Holders {
 impl Holders {
     /// Notes a new revision's customers that have no prefix. Returns those that had none in the one before, and so go on.
     pub(crate) fn rest(&mut self, mut rowless: BTreeSet<String>, before: Option<&Plan>) -> BTreeSet<String> {
-        let had_rows =
-            before.filter(|_| !rowless.is_empty()).map(|it| it.customers.names()).unwrap_or_default();
-        rowless.retain(|name| had_rows.contains(&**name) || self.resting.contains(name));
+        rowless.retain(|name| {
+            before.is_some_and(|it| it.customers.has_customer(name)) || self.resting.contains(name)
+        });
         std::mem::replace(&mut self.resting, rowless)
+    }
+
+    /// The same for one customer.
+    pub(crate) fn rest_one(&mut self, name: &str, is_rowless: bool, before: &Plan) -> bool {
+        let rested = self.resting.remove(name);
+        if is_rowless && (rested || before.customers.has_customer(name)) {
+            self.resting.insert(name.into());
+        }
+        rested
     }
 
     pub(crate) fn resting(&self) -> &BTreeSet<String> {
         &self.resting
     }
 
-    /// Gives names to new customers, each of which has had its name from that second, and gives the plan its ids.
-    pub(crate) fn give(&mut self, names: &BTreeMap<String, Epoch>, plan: &mut Plan, at: Time) {
+    /// Gives names to new customers, each of which has had its name from that second, and gives the plan its ids. It keeps
+    /// those of the plan before for the customers whose rows are the same.
+    pub(crate) fn give(
+        &mut self,
+        names: &BTreeMap<String, Epoch>,
+        plan: &mut Plan,
+        before: Option<&Plan>,
+        at: Time,
+    ) {
         for (name, since) in names {
             let holder = Holder { id: CustomerId::new(name, plan.version, at), inherits_before: Epoch::MIN };
-            Arc::make_mut(&mut self.by_name).insert(name.clone(), holder);
+            self.by_name.insert(name.clone(), holder);
             if *since > 0 {
-                Arc::make_mut(&mut self.reused_from).insert(name.clone(), *since);
+                self.reused_from.insert(name.clone(), *since);
             }
         }
-        for name in Vec::from_iter(plan.customers.rows().names().map(String::from)) {
-            plan.customers.set_id(&name, self.by_name.get(&name).map(|it| it.id));
+        let (earlier, rows) =
+            (before.map(|it| it.customers.clone()).unwrap_or_default(), plan.customers.rows().clone());
+        plan.customers.take_ids(&earlier);
+        let owners =
+            rows.differing(earlier.rows()).flat_map(|(_, both)| both).flatten().map(|row| row.customer());
+        for name in BTreeSet::from_iter(owners.chain(names.keys().map(String::as_str))) {
+            let id = self.by_name.get(name).filter(|_| rows.count_of(name) > 0).map(|it| it.id);
+            if id.unwrap_or_default() != plan.customers.id_of(name) {
+                plan.customers.set_id(name, id);
+            }
         }
     }
 
@@ -75,10 +98,10 @@ impl Holders {
             self.forgotten.push((inherits_before, at.epoch()));
             for name in plan.customers.names() {
                 let holder = Holder { id: CustomerId::new(name, plan.version, at), inherits_before };
-                Arc::make_mut(&mut self.by_name).entry(name.into()).or_insert(holder);
+                self.by_name.insert(name.into(), self.by_name.get(name).copied().unwrap_or(holder));
             }
         }
-        self.give(&BTreeMap::new(), plan, at);
+        self.give(&BTreeMap::new(), plan, None, at);
     }
 
     pub(crate) fn holding_of(&self, name: &str) -> Holding {

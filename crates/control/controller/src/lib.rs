@@ -6,6 +6,7 @@
 
 mod access;
 mod accounting;
+mod amendment;
 mod audit;
 mod authority;
 mod backlog;
@@ -30,6 +31,7 @@ mod publisher;
 mod relay;
 mod repeats;
 mod restore;
+mod revisions;
 mod shards;
 mod startup;
 mod state;
@@ -46,16 +48,18 @@ use floodwall_node::{DiskError, Downlink, Env};
 pub use floodwall_wire::link::FolderTokens;
 
 pub use access::{Access, Actor, Deed, Denial, Terms, Token};
-pub use audit::Entry;
+pub use amendment::Amendment;
+pub use audit::{Entry, ROW_ACTIONS};
 pub use balance::balance;
 pub use balancing::keep_balanced;
 pub use drains::{Drain, Drains};
-pub use files::{Base, Draft, Files, PackedTexts, Route};
+pub use files::{Base, Draft, Files, PackedTexts, Route, shared_lines};
 pub use handle::{Error, Handle};
 pub use hearing::Unheard;
 pub use holding::{Holder, Holding};
 pub use peers::Peers;
-pub use plans::{Registry, Rejection, Reloaded, Revision, members_after};
+pub use plans::{Registry, Rejection, Reloaded, members_after};
+pub use revisions::{MOST_TOUCHED, Revision, Revisions, Touched};
 pub use shards::Shards;
 pub use tenure::Tenure;
 pub use upgrades::Survey;

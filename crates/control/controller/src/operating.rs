@@ -9,12 +9,22 @@ use floodwall_rules::{Command, Rule};
 use crate::files::Draft;
 use crate::state::{Change, Outcome, Request};
 use crate::{
-    Access, Deed, Denial, Error, Files, FolderTokens, Handle, Holding, Registry, Reloaded, Route, Token,
+    Access, Amendment, Deed, Denial, Error, Files, FolderTokens, Handle, Holding, Registry, Reloaded, Route,
+    Token,
 };
+
+const LATELY_MS: i64 = 10_000;
 
 impl Handle {
     /// Commits an operator's command. For a block or a withdrawal, returns the rule.
     pub async fn command_as(&self, deed: Deed, command: Command) -> Result<Option<Arc<Rule>>, Error> {
+        if let Command::Block(block) | Command::Replace(block) = &command {
+            let target = block.target;
+            self.await_gathered(|new, old| {
+                !floodwall_model::touching(&new.differs_in(old), target).is_empty()
+            })
+            .await;
+        }
         self.carry_out(command, |command| self.request(deed, Request::Rules(command))).await
     }
 
@@ -39,7 +49,28 @@ impl Handle {
         }
     }
 
-    /// Commits a plan that differs from the newest, which must have this version, only in some rows' places.
+    /// Commits a change of one customer. If it is [overtaken](crate::Rejection::Overtaken), work it out again.
+    pub async fn amend(&self, deed: Deed, amendment: Amendment) -> Result<Reloaded, Error> {
+        match self.request(deed, Request::Amend(amendment.into())).await? {
+            Outcome::Reloaded(outcome) => self.await_date(outcome?).await,
+            _ => Err(Unavailable::Rejoining.into()),
+        }
+    }
+
+    /// Runs work that makes whole files from those in force, and commits them. Amendments would overtake it, so if any have
+    /// come lately, they wait meanwhile.
+    pub async fn with_amendments_held<T>(&self, work: impl Future<Output = T>) -> T {
+        let last = self.registry(|it| it.revisions().rfind(|it| it.amended.is_some()).map(|it| it.at));
+        let holds = last.is_some_and(|at| self.now().ms_since(at) < LATELY_MS)
+            && self.propose(Change::Hold(true)).await.is_ok();
+        let outcome = work.await;
+        if holds && self.registry(|it| it.held_at.is_some()) {
+            drop(self.propose(Change::Hold(false)).await);
+        }
+        outcome
+    }
+
+    /// Commits a plan that differs from the newest, which must be this version or amend it, only in some rows' places.
     pub async fn move_rows(&self, version: u64, places: Vec<Place>) -> Result<Reloaded, Error> {
         match self.propose(Change::MoveRows(version, places)).await? {
             Outcome::Reloaded(outcome) => self.await_date(outcome?).await,

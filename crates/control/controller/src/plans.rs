@@ -16,9 +16,10 @@ use floodwall_model::{Epoch, Lineage, List, Member, NodeName, Place, Plan, Plans
 use floodwall_wire::link::Undated;
 use serde::{Deserialize, Serialize};
 
-use crate::dating::{Cause, Waiting};
+use crate::dating::{Cause, Waiting, weight};
 use crate::files::{Base, Draft, PackedTexts, Route};
 use crate::holding::Holders;
+use crate::revisions::{Revision, Revisions, Touched};
 use crate::tenure::{Tenure, newcomers_between};
 
 /// A plan is kept while a window this recent was counted under it.
@@ -27,39 +28,6 @@ const KEEP_SECONDS: Epoch = 300;
 const FORGET_EVERY: Epoch = 60;
 /// Every node holds the kept plans in memory. Beyond two plans, they may take this many bytes together.
 const MOST_KEPT_BYTES: usize = 360_000_000;
-/// A small plan counts as this many bytes, which bounds the number of kept plans too.
-const LEAST_BYTES: usize = 1_200_000;
-const MOST_REVISIONS: usize = 1000;
-/// The files of earlier plans are kept, newest first, up to this many compressed bytes.
-const MOST_TEXT_BYTES: usize = 16 << 20;
-
-/// The record of one set of files.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Revision {
-    pub version: u64,
-    /// Names its files. It is their texts' digest, unless it was inherited.
-    pub digest: u64,
-    pub at: Time,
-    /// The token's name. Empty for the files that the controllers started with.
-    pub by: String,
-    pub route: Route,
-    pub rows: usize,
-    /// `None` once they have made room for newer plans' files.
-    pub texts: Option<PackedTexts>,
-}
-
-impl Revision {
-    /// Whether its texts have this digest. It takes a while for large ones.
-    pub(crate) fn has_files(&self, digest: u64) -> bool {
-        self.texts.as_ref().map_or(self.digest, PackedTexts::digest) == digest
-    }
-
-    /// Whether this program reads its texts as a plan with this meaning. It takes a while for large ones.
-    pub(crate) fn says(&self, meaning: u64) -> bool {
-        let plan = self.texts.as_ref().and_then(PackedTexts::plan);
-        plan.is_some_and(|plan| Draft::new(plan.into(), self.route).meaning == meaning)
-    }
-}
 
 /// The newest revision after a reload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +59,10 @@ pub enum Rejection {
         "{0} rules are in force, which is over that budget, and none can share a cover in a pause; resume first"
     )]
     BudgetTooLowInPause(usize),
+    #[error("other changes kept coming first; try again")]
+    Overtaken,
+    #[error("there would be no customers below the header")]
+    NoRows,
 }
 
 /// What a controller found in its files as it started.
@@ -125,14 +97,19 @@ pub struct Registry {
     /// The digests of the edited files that controllers have started with since the newest plan.
     pub(crate) edits: BTreeMap<NodeName, u64>,
     pub(crate) ignored: BTreeSet<NodeName>,
-    /// Oldest first. An inherited plan may have none until its files are seen again.
-    pub(crate) revisions: VecDeque<Revision>,
+    pub(crate) revisions: Revisions,
     pub(crate) retired: Retired,
     pub(crate) tenure: Tenure,
     /// The plans that follow `plans` and have no date yet, oldest first.
-    #[serde(default)]
+    #[serde(default, with = "crate::dating::stored")]
     pub(crate) waiting: Vec<Waiting>,
     pub(crate) holders: Holders,
+    /// What each kept plan but the oldest adds to the nodes' memory, by version.
+    #[serde(default)]
+    pub(crate) weights: VecDeque<(u64, usize)>,
+    /// Since when amendments have been waiting for whole files.
+    #[serde(default)]
+    pub(crate) held_at: Option<Time>,
 }
 
 impl Registry {
@@ -150,10 +127,13 @@ impl Registry {
         self.version() >= version && self.waiting.first().is_none_or(|it| it.plan.version > version)
     }
 
-    /// When a revision that has been dated takes effect. Its own plan may have given way to a later one.
+    /// When a revision takes effect, once that is settled. Its own plan may have given way to a later one.
     pub(crate) fn date_of(&self, version: u64) -> Option<Epoch> {
-        let plans = self.plans.as_ref()?;
-        Some(plans.iter().find(|it| it.version >= version).unwrap_or(plans.newest()).from)
+        let (plans, gathered) = (self.plans.as_ref().filter(|_| self.version() >= version)?, self.gathered());
+        let mut undated = self.waiting.iter().skip(gathered.iter().len());
+        undated.next().is_none_or(|it| it.plan.version > version).then_some(())?;
+        let mut all = plans.iter().chain(gathered);
+        Some(all.find(|it| it.version >= version).or(gathered).unwrap_or(plans.newest()).from)
     }
 
     /// The number of the newest revision, or zero.
@@ -170,6 +150,10 @@ impl Registry {
     /// The plans on record, oldest first.
     pub fn revisions(&self) -> impl DoubleEndedIterator<Item = &Revision> {
         self.revisions.iter()
+    }
+
+    pub fn record_of_revisions(&self) -> &Revisions {
+        &self.revisions
     }
 
     pub fn tenure(&self) -> &Tenure {
@@ -247,9 +231,10 @@ impl Registry {
         }
         // The plan in force may have come with that line, which its edits then keep. So does a second download.
         let in_force = customers(self.revision()?.texts.as_ref());
-        let named = self.revisions().find(|it| it.version == version).and_then(|it| it.texts.as_ref());
+        let named = self.revisions.texts_of(version);
         let is_edit = split_download(&in_force).is_some_and(|(kept, _)| kept == version)
-            && (matches!(draft.base, Base::Version(_)) || keeps_changes(&customers(named), &in_force, &new));
+            && (matches!(draft.base, Base::Version(_))
+                || keeps_changes(&customers(named.as_ref()), &in_force, &new));
         (!is_edit).then_some(version)
     }
 
@@ -285,7 +270,8 @@ impl Registry {
         more.map_or(Ok(()), |newest| Err(Rejection::ShardsMustStay(newest.shards)))
     }
 
-    /// Adds a plan in which some rows have new places, unless the plan that they were chosen for has been replaced.
+    /// Adds a plan in which some rows have new places, unless the plan that they were chosen for has been replaced, and not
+    /// just amended.
     pub(crate) fn move_rows(
         &mut self,
         version: u64,
@@ -294,25 +280,22 @@ impl Registry {
     ) -> Result<Reloaded, Rejection> {
         let stale = Rejection::Stale(self.newest().map_or(0, |newest| newest.version));
         let (revision, next) = (self.revision().cloned(), self.version() + 1);
-        let newest = self.newest().filter(|newest| newest.version == version);
+        let is_amended =
+            self.revisions.since(version).is_some_and(|mut later| later.all(|it| it.amended.is_some()));
+        let newest = self
+            .newest()
+            .filter(|newest| newest.version == version || is_amended && newest.version > version);
         let (newest, revision) = newest.zip(revision).ok_or(stale)?;
         let mut plan = Plan::clone(newest);
         self.check_room(&plan, at)?;
-        plan.move_rows(places);
-        self.waiting.push(Waiting::new(Plan { version: next, ..plan }, Cause::Move, at));
-        // Only the last of a run of moves stays on record, so that they do not push operators' plans off it.
-        self.revisions.pop_back_if(|last| last.route == Route::Balanced);
-        self.revisions.push_back(Revision {
-            version: next,
-            at,
-            by: String::new(),
-            route: Route::Balanced,
-            ..revision
-        });
+        plan.move_rows(places.into_iter().filter(|it| newest.customers.rows().get(it.row()).is_some()));
+        self.waiting.push(Waiting::new(Plan { version: next, ..plan }, newest, Cause::Move, at));
+        self.revisions.record(revision.again(next, Route::Balanced, at));
         Ok(Reloaded { changed: true, ..self.in_force() })
     }
 
     pub(crate) fn reload(&mut self, draft: Draft, by: &str, at: Time) -> Result<Reloaded, Rejection> {
+        self.held_at = None;
         self.admit(&draft, at)?;
         let changed = !self.has(&draft);
         if changed || self.revision().is_none() {
@@ -363,8 +346,9 @@ impl Registry {
         self.holders.restore(&mut plan, at);
         *plans = Plans::new(plan.into());
         self.edits.clear();
+        self.weights.clear();
         if let Some(files) = revision {
-            self.record(Revision { version, at, by: String::new(), route: Route::Restored, ..files });
+            self.record(files.again(version, Route::Restored, at));
         }
     }
 
@@ -377,7 +361,9 @@ impl Registry {
     /// Makes the files the newest revision, and their plan the newest if it is another.
     fn revise(&mut self, draft: Draft, by: &str, at: Time) {
         let version = self.version() + u64::from(!self.has(&draft));
-        let Draft { plan, meaning, digest, route, texts, rowless, .. } = draft;
+        let Draft { plan, meaning, digest, route, texts, rowless, touched, .. } = draft;
+        let is_of_these = |(since, _): &(u64, Touched)| self.accepts(Base::Version(*since));
+        let touched = touched.filter(is_of_these).map(|(_, touched)| touched).unwrap_or_default();
         let before = self.newest().cloned();
         let rested = self.holders.rest(rowless, before.as_deref());
         let rows = plan.customers.rows().len();
@@ -394,18 +380,22 @@ impl Registry {
             }
         }
         self.edits.clear();
-        self.record(Revision { version, digest, at, by: by.into(), route, rows, texts });
+        self.record(Revision {
+            version,
+            digest,
+            at,
+            by: by.into(),
+            route,
+            rows,
+            texts,
+            amended: None,
+            touched,
+        });
     }
 
     pub(crate) fn record(&mut self, revision: Revision) {
-        self.revisions.push_back(revision);
+        self.revisions.record(revision);
         self.ignored.clear();
-        self.revisions.drain(..self.revisions.len().saturating_sub(MOST_REVISIONS));
-        let mut bytes = 0;
-        for revision in self.revisions.iter_mut().rev().skip(1) {
-            bytes += revision.texts.as_ref().map_or(0, PackedTexts::size);
-            revision.texts.take_if(|_| bytes > MOST_TEXT_BYTES);
-        }
     }
 
     /// Adds a plan under the next number. Only the first needs no date, since nothing was counted before it.
@@ -415,10 +405,10 @@ impl Registry {
             plan.members = members_after(before, &plan);
             plan.inherit_places(before);
             plan.customers.take_ids(&before.customers);
-            self.waiting.push(Waiting::new(plan.sharing(before), cause, at));
+            self.waiting.push(Waiting::new(plan.sharing(before), before, cause, at));
         } else {
             let names = plan.customers.names().into_iter().map(|name| (name.into(), 0)).collect();
-            self.holders.give(&names, &mut plan, at);
+            self.holders.give(&names, &mut plan, None, at);
             self.plans = Some(Plans::new(Arc::new(Plan { from: at.epoch(), ..plan })));
             self.tenure.begin(at.epoch());
         }
@@ -434,23 +424,21 @@ impl Registry {
         restored_in: Epoch,
         at: Time,
     ) -> BTreeMap<String, Epoch> {
-        let count = self.waiting.partition_point(|it| it.plan.version <= promised.version);
-        let mut batch = Vec::from_iter(self.waiting.drain(..count));
-        let (Some(plans), Some(last)) = (&mut self.plans, batch.pop()) else { return BTreeMap::new() };
-        let before = plans.newest().clone();
-        let from = last.date(promised.from, before.from, at);
-        let mut plan = Plan { from, ..Arc::unwrap_or_clone(last.plan) }.following(&before);
+        let Some(last) = self.take_due(promised, at) else { return BTreeMap::new() };
+        let Some(plans) = &mut self.plans else { return BTreeMap::new() };
+        let (before, from) = (plans.newest().clone(), last.plan.from);
+        let mut plan = Arc::unwrap_or_clone(last.plan).following(&before);
+        self.weights.push_back((plan.version, weight(&plan, &before)));
         self.tenure.note(&before, &plan);
-        let newcomers = batch.into_iter().flat_map(|it| it.newcomers).chain(last.newcomers);
-        let mut names = self.tenure.free_since(newcomers);
+        let mut names = self.tenure.free_since(last.newcomers.into_iter());
         // A name that was taken away and given again in one batch has never left the rows.
-        let present = if names.is_empty() { BTreeSet::new() } else { before.customers.names() };
         for (name, since) in &mut names {
-            *since = restored_in.max(if present.contains(&**name) { from } else { *since });
+            *since = restored_in.max(if before.customers.has_customer(name) { from } else { *since });
         }
-        self.holders.give(&names, &mut plan, at);
+        self.holders.give(&names, &mut plan, Some(&before), at);
         plans.push(plan.into());
         plans.forget_before((at.epoch() - KEEP_SECONDS).div_euclid(FORGET_EVERY) * FORGET_EVERY);
+        self.weights.retain(|(version, _)| *version > plans.oldest().version);
         names
     }
 
@@ -467,19 +455,13 @@ impl Registry {
         present.filter(ends).map(String::from).collect()
     }
 
-    /// How many of the waiting plans come from edited files.
-    pub(crate) fn waiting_edits(&self) -> usize {
-        self.waiting.iter().filter(|it| it.cause != Cause::Move).count()
-    }
-
     /// Fails if the kept plans would take too much memory with one more.
-    fn check_room(&self, plan: &Plan, at: Time) -> Result<(), Rejection> {
-        let Some(plans) = &self.plans else { return Ok(()) };
+    pub(crate) fn check_room(&self, plan: &Plan, at: Time) -> Result<(), Rejection> {
+        let Some((plans, newest)) = self.plans.as_ref().zip(self.newest()) else { return Ok(()) };
         let oldest = plans.at(at.epoch() - KEEP_SECONDS).version;
-        let all = plans.iter().chain(self.waiting.iter().map(|it| &it.plan));
-        let kept = Vec::from_iter(all.filter(|plan| plan.version >= oldest).map(|plan| &**plan));
-        let bytes = kept.iter().chain([&plan]).map(|plan| plan.footprint().max(LEAST_BYTES));
-        (kept.len() == 1 || bytes.sum::<usize>() <= MOST_KEPT_BYTES)
+        let kept = self.weights.iter().filter(|(version, _)| *version > oldest).map(|(_, bytes)| *bytes);
+        let taken: usize = kept.chain(self.waiting.iter().map(|it| it.weight)).sum();
+        (taken == 0 || taken + weight(plan, newest) <= MOST_KEPT_BYTES)
             .then_some(())
             .ok_or(Rejection::TooFrequent)
     }

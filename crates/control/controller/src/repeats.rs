@@ -10,7 +10,8 @@ use crate::state::Outcome;
 
 /// So many are kept whatever their age, since the clocks can step.
 const FEWEST: usize = 1000;
-const MOST: usize = 10_000;
+/// That is over an hour at ten changes a second.
+const MOST: usize = 50_000;
 /// The command line gives up well within this.
 const KEPT_MS: i64 = 3_600_000;
 

@@ -7,7 +7,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::Handle;
 use crate::files::{Base, Draft, Files, PackedTexts, Route};
-use crate::plans::{Found, Registry, Revision};
+use crate::plans::{Found, Registry};
+use crate::revisions::Revision;
 use crate::state::Change;
 
 /// How long a controller with edited files waits for the others to start with them too.
@@ -32,6 +33,13 @@ impl Started {
             it.digest == self.digest || it.route == Route::Start && Some(it.version) == self.candidate
         };
         registry.holds(self.meaning) && registry.revision().is_some_and(is_theirs)
+    }
+}
+
+impl Handle {
+    /// The version of the plan that this controller's files were to make as it started.
+    pub(crate) fn started_version(&self) -> Option<u64> {
+        self.0.started.borrow().and_then(|it| it.candidate)
     }
 }
 
@@ -62,10 +70,18 @@ pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedText
         // An inherited revision's name may have stood for older texts too, so it is no base for an edit of only the texts.
         // But texts from which this program cannot make the plan are of no use, and any that it can read are better.
         let is_doubtful = registry.holds(draft.meaning)
-            && registry.revision().is_some_and(|it| !it.has_files(it.digest) && it.says(draft.meaning));
+            && registry.revision().is_some_and(|it| {
+                let is_amended =
+                    it.amended.is_some() || it.texts.as_ref().is_some_and(|it| !it.revisions.is_empty());
+                !is_amended && !it.has_files(it.digest) && it.says(draft.meaning)
+            });
+        let pulled = registry.revisions().rfind(|past| base == Base::Digest(past.digest));
         let is_known = is_doubtful
             || base == Base::Digest(draft.digest)
             || registry.revisions().any(|past| past.digest == draft.digest)
+            || pulled
+                .and_then(|it| registry.revisions.texts_of(it.version))
+                .is_some_and(|it| it.digest() == draft.digest)
             || registry.revisions().rev().any(|past| past.has_files(draft.digest));
         (draft, is_doubtful, is_known)
     };

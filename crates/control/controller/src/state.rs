@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use floodwall_consensus::Machine;
-use floodwall_model::{Epoch, Lineage, NodeName, Place, Plan, Plans, Role, Time};
+use floodwall_model::{EVERYWHERE, Epoch, Lineage, NodeName, Place, Plan, Plans, Role, Time};
 use floodwall_rules::{Command, Ledger, Origin, Refusal, Rule};
 use floodwall_wire::link::{FolderTokens, Seen, Undated};
 use floodwall_wire::rules::Reached;
@@ -13,6 +13,8 @@ use floodwall_wire::upgrade::Order;
 use serde::{Deserialize, Serialize};
 
 use crate::access::{Access, Actor, Deed, Denial, Token};
+use crate::amendment::Amendment;
+use crate::dating::Cause;
 use crate::drains::{Drain, Drains};
 use crate::files::{Base, Draft, PackedTexts};
 use crate::hearing::{Hearing, News, collectors_of};
@@ -53,11 +55,18 @@ pub(crate) enum Change {
     Piece(Pieces, Bytes),
     /// The change that these pieces make up, which each controller works out for itself.
     Uploaded(Pieces, #[serde(skip)] Option<Box<Change>>),
+    /// Dates the waiting amendments and those of the next second. A [`Self::Date`] hands them out.
+    Gather(Undated),
+    /// Amendments are to wait for whole files, or no longer.
+    Hold(bool),
 }
 
 impl Change {
     /// Whether it may be too long for one entry.
     pub(crate) fn is_large(&self) -> bool {
+        if let Self::Asked(_, Request::Amend(amendment)) = self {
+            return 200 * (amendment.lines.len() + amendment.rows.len()) > PIECE_BYTES;
+        }
         let (Self::Asked(_, Request::Reload(draft)) | Self::Started(_, Found::Draft(draft))) = self else {
             return false;
         };
@@ -76,6 +85,7 @@ pub(crate) enum Request {
     EndDrain(String),
     Upgrade(Order),
     NoteBackup(Time),
+    Amend(Box<Amendment>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -123,7 +133,9 @@ impl Machine for State {
 
     fn apply(&mut self, Proposal { at, change }: Proposal) -> Outcome {
         self.uploads.forget_old(at);
-        let (earlier, edits) = (self.registry.dated().cloned(), self.registry.waiting_edits());
+        let earlier = self.registry.dated().cloned();
+        let first_edit =
+            self.registry.waiting.iter().find(|it| it.cause != Cause::Move).map(|it| it.plan.version);
         let room = earlier.as_ref().map(|plan| (plan.policy.budget, plan.policy.trusted.len()));
         let (meaning, newest) = (self.registry.meaning, self.registry.newest().cloned());
         let mut outcome = Outcome::Nothing;
@@ -141,6 +153,8 @@ impl Machine for State {
                 outcome = Outcome::Reloaded(self.registry.move_rows(version, places, at));
             }
             Change::Date(promised) => self.date(promised, at),
+            Change::Gather(promised) => self.registry.gather(promised, at),
+            Change::Hold(holds) => self.registry.hold(holds, at),
             Change::ConfirmUpgrade => self.registry.holders.unconfirmed_from = None,
             Change::Heard(news) => self.hearing.apply(news),
             Change::Piece(before, piece) => self.uploads.add(before, piece, at),
@@ -156,12 +170,18 @@ impl Machine for State {
                 }
             }
         }
-        if self.registry.meaning != meaning {
+        let has_same_settings =
+            |one: &Plan, other: &Plan| one.members == other.members && one.policy == other.policy;
+        let are_settled =
+            newest.as_ref().zip(self.registry.newest()).is_some_and(|(was, is)| has_same_settings(was, is));
+        if self.registry.meaning != meaning && !are_settled {
             self.follow_members(newest.as_deref(), at);
         }
-        let is_new = earlier.is_none() || self.registry.waiting_edits() < edits;
+        let is_new = earlier.is_none()
+            || first_edit.zip(self.registry.dated()).is_some_and(|(edit, dated)| edit <= dated.version);
         if let Some(plan) = self.registry.dated().filter(|_| is_new) {
-            self.ledger.apply_plan(plan, at);
+            let alike = earlier.as_ref().filter(|earlier| has_same_settings(earlier, plan));
+            self.ledger.apply_plan_in(plan, &alike.map_or(EVERYWHERE.into(), |it| plan.differs_in(it)), at);
             if room.is_some_and(|(budget, trusted)| {
                 plan.policy.budget < budget || plan.policy.trusted.len() > trusted
             }) {
@@ -182,7 +202,12 @@ impl State {
     }
 
     pub(crate) fn reached(&self) -> Reached {
-        Reached { rules: self.ledger.version(), plan: self.registry.version() }
+        // Amendments count once they are handed out, or the controllers would seldom be level while they keep coming.
+        let whole = self.registry.waiting.iter().rfind(|it| it.cause != Cause::Amendment).map(|it| &it.plan);
+        Reached {
+            rules: self.ledger.version(),
+            plan: whole.or(self.registry.dated()).map_or(0, |it| it.version),
+        }
     }
 
     /// How many other controllers make a majority with one.
@@ -192,7 +217,7 @@ impl State {
 
     /// Says whether a node has seen what this state lacks. An earlier plan than the first shows that the lineage has begun twice.
     pub(crate) fn lacks(&self) -> impl Fn(Seen) -> bool + use<> {
-        let (Reached { rules, plan }, first) = (self.reached(), self.first_plan);
+        let (rules, plan, first) = (self.ledger.version(), self.registry.version(), self.first_plan);
         let changes = self.access.log.count() + self.ledger.last_event();
         move |seen| {
             seen.plan > plan
@@ -248,7 +273,9 @@ impl State {
         for token in self.access.revoke_all() {
             self.access.record(Deed::new(&by, "revoke-token", token), at);
         }
-        self.date(Undated { version: u64::MAX, from: Epoch::MIN }, at);
+        while !self.registry.waiting.is_empty() {
+            self.date(Undated { version: u64::MAX, from: Epoch::MIN }, at);
+        }
         self.begin_plans(at);
         self.ledger.begin_lineage(lineage, at, self.registry.newest().map(|plan| &**plan));
         (self.restored_at, self.upgrade) = (Some(at), None);
@@ -284,7 +311,7 @@ impl State {
         start(&mut self.registry, controller.clone());
         if before == 0 && self.lineage != Lineage::FIRST {
             self.begin_plans(at);
-            self.registry.revisions.retain(|revision| revision.version > 1);
+            self.registry.revisions.forget_first();
         }
         if self.registry.version() != before {
             let by = files_of(&controller);
@@ -328,8 +355,10 @@ impl State {
             Some(outcome) => outcome,
             None => {
                 let outcome = self.answer(deed, request, at).unwrap_or_else(Outcome::Denied);
-                let is_overtaken =
-                    names_version && matches!(outcome, Outcome::Reloaded(Err(Rejection::Stale(_))));
+                let is_overtaken = match outcome {
+                    Outcome::Reloaded(Err(Rejection::Stale(_))) => names_version,
+                    _ => matches!(outcome, Outcome::Reloaded(Err(Rejection::Overtaken))),
+                };
                 if let Some(key) = key.filter(|_| !is_overtaken) {
                     self.repeats.note(key, &outcome, at);
                 }
@@ -365,6 +394,7 @@ impl State {
                 let fits = self.check_budget(&draft, at);
                 reloaded(fits.and_then(|()| self.registry.reload(*draft, &deed.by.name, at)))
             }
+            Request::Amend(amendment) => reloaded(self.registry.amend(*amendment, &deed.by.name, at)),
             Request::BeginDrain(drain, judged) => {
                 self.check_hearing(&drain.nodes, at)?;
                 let begun = Outcome::Drained(drain.nodes.iter().cloned().collect(), drain.until);

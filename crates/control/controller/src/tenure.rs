@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use floodwall_model::{Epoch, Plan, RowsPrint, newcomers};
+use floodwall_model::{Epoch, Paged, Plan, RowsPrint, newcomers};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,9 @@ pub struct Tenure {
     known_from: Epoch,
     /// Oldest first.
     changes: VecDeque<Arc<Change>>,
+    /// When each name last lost a row in those. It is worked out when it is first needed.
+    #[serde(skip)]
+    losses: Option<Paged<String, Epoch>>,
 }
 
 /// The time between two changes.
@@ -41,32 +44,38 @@ struct Stretch {
 }
 
 fn rows_of(plan: &Plan) -> impl Iterator<Item = (&str, IpNet)> {
-    plan.customers.rows().iter().map(|row| (&*row.customer, row.prefix))
-}
-
-fn only_in(one: &Plan, other: &Plan) -> Rows {
-    let others: HashSet<_> = rows_of(other).collect();
-    rows_of(one)
-        .filter(|row| !others.contains(row))
-        .map(|(customer, prefix)| (customer.into(), prefix))
-        .collect()
+    plan.customers.rows().entries().map(|row| (row.customer(), row.prefix))
 }
 
 impl Change {
+    fn note_losses(&self, losses: &mut Paged<String, Epoch>) {
+        for (name, _) in &self.removed {
+            if losses.get(name) < Some(&self.from) {
+                losses.insert(name.clone(), self.from);
+            }
+        }
+    }
+
     fn between(before: &Plan, after: &Plan) -> Self {
-        Self { from: after.from, added: only_in(after, before), removed: only_in(before, after) }
+        let mut change = Self { from: after.from, added: Rows::new(), removed: Rows::new() };
+        for (prefix, both) in after.customers.rows().differing(before.customers.rows()) {
+            let [was, is] = both.map(|row| row.map(|it| it.customer()));
+            if was != is {
+                change.removed.extend(was.map(|name| (name.into(), prefix)));
+                change.added.extend(is.map(|name| (name.into(), prefix)));
+            }
+        }
+        change
     }
 }
 
 /// The names that keep none of their addresses from one plan to the other, or had none.
 pub(crate) fn newcomers_between(before: &Plan, after: &Plan) -> BTreeSet<String> {
-    if rows_of(before).eq(rows_of(after)) {
-        return BTreeSet::new();
-    }
     let Change { added, removed, .. } = Change::between(before, after);
-    let mut rows = HashMap::<_, usize>::from_iter(added.iter().map(|(name, _)| (&**name, 0)));
-    rows_of(after).for_each(|(name, _)| rows.get_mut(name).into_iter().for_each(|count| *count += 1));
-    newcomers(&added, &removed, |name| rows[name]).into_iter().map(String::from).collect()
+    newcomers(&added, &removed, |name| after.customers.rows().count_of(name))
+        .into_iter()
+        .map(String::from)
+        .collect()
 }
 
 impl Tenure {
@@ -80,29 +89,34 @@ impl Tenure {
     }
 
     pub(crate) fn note(&mut self, before: &Plan, after: &Plan) {
-        if rows_of(before).eq(rows_of(after)) {
+        if RowsPrint::of(before) == RowsPrint::of(after) {
             return;
         }
-        self.changes.push_back(Change::between(before, after).into());
+        let change = Change::between(before, after);
+        self.losses.iter_mut().for_each(|losses| change.note_losses(losses));
+        self.changes.push_back(change.into());
         let size = |change: &Arc<Change>| change.added.len() + change.removed.len();
         let mut rows: usize = self.changes.iter().map(size).sum();
         while let Some(oldest) = self.changes.pop_front_if(|_| rows > MOST_ROWS) {
             (rows, self.known_from) = (rows - size(&oldest), self.known_from.max(oldest.from));
+            for (name, _) in &oldest.removed {
+                if let Some(losses) = self.losses.as_mut().filter(|it| it.get(name) <= Some(&self.known_from))
+                {
+                    losses.remove(name);
+                }
+            }
         }
     }
 
     /// For each name, the second from which no noted row has lost it.
-    pub(crate) fn free_since(&self, names: impl Iterator<Item = String>) -> BTreeMap<String, Epoch> {
-        let mut found = BTreeMap::from_iter(names.map(|name| (name, self.known_from)));
-        if found.is_empty() {
-            return found;
-        }
-        for change in &self.changes {
-            for (name, _) in &change.removed {
-                found.get_mut(name).into_iter().for_each(|since| *since = change.from.max(*since));
-            }
-        }
-        found
+    pub(crate) fn free_since(&mut self, names: impl Iterator<Item = String>) -> BTreeMap<String, Epoch> {
+        let losses = self.losses.get_or_insert_with(|| {
+            let mut losses = Paged::default();
+            self.changes.iter().for_each(|change| change.note_losses(&mut losses));
+            losses
+        });
+        let since = |name: &str| losses.get(name).map_or(self.known_from, |lost| self.known_from.max(*lost));
+        names.map(|name| (since(&name), name)).map(|(since, name)| (name, since)).collect()
     }
 
     /// The prefixes that have become rows since some second, each with the last time that it did.
@@ -148,10 +162,9 @@ impl Tenure {
     /// For each of a plan's customers that is known to have joined, the second since which it has had rows.
     pub fn joined(&self, plan: &Plan) -> HashMap<String, Epoch> {
         let changes = self.changes.iter().rev().filter(|it| it.from <= plan.from);
-        let mut rows = HashMap::<_, i64>::from_iter(
-            changes.clone().flat_map(|it| &it.added).map(|(name, _)| (&**name, 0)),
-        );
-        rows_of(plan).for_each(|(name, _)| rows.get_mut(name).into_iter().for_each(|count| *count += 1));
+        let names = changes.clone().flat_map(|it| &it.added).map(|(name, _)| &**name);
+        let mut rows =
+            HashMap::<_, _>::from_iter(names.map(|name| (name, plan.customers.rows().count_of(name) as i64)));
         let mut joined = HashMap::new();
         for Change { from, added, removed } in changes.map(|it| &**it) {
             for ((name, _), step) in added.iter().map(|it| (it, -1)).chain(removed.iter().map(|it| (it, 1))) {

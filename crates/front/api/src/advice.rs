@@ -105,7 +105,9 @@ fn flowspec_room(config: &Config, plan: &Plan) -> Vec<(&'static str, usize, usiz
     outermost(plan.policy.trusted.iter().copied())
         .iter()
         .for_each(|it| *trusted.entry(family(it)).or_default() += 1);
-    trusted.retain(|name, _| plan.customers.rows().iter().any(|row| family(&row.prefix) == *name));
+    trusted.retain(|name, _| {
+        floodwall_model::EVERYWHERE.iter().any(|all| family(all) == *name && plan.customers.overlaps(*all))
+    });
     trusted
         .into_iter()
         .map(|(name, count)| (name, count, plan.policy.budget as usize / (count + 1)))

@@ -47,7 +47,7 @@ impl From<floodwall_controller::Error> for Error {
         use floodwall_controller::Error::{Denied, Refused, Rejected, Unavailable};
         use floodwall_controller::{Denial, Rejection};
         match error {
-            Unavailable(_) => Self::Unavailable(error.to_string()),
+            Unavailable(_) | Rejected(Rejection::Overtaken) => Self::Unavailable(error.to_string()),
             Refused(Refusal::NoSuchRule(_) | Refusal::NotSuppressed(_)) => Self::NotFound(error.to_string()),
             Rejected(Rejection::Stale(_))
             | Denied(Denial::NameTaken(_) | Denial::OtherDrain | Denial::TokenMade) => {

@@ -53,6 +53,7 @@ pub struct Api {
     portraits: Arc<routes::describe::Portraits>,
     /// For work on whole customer files.
     plan_lane: memory::Lane,
+    loaded: routes::plans::amend::LoadedFiles,
     /// For reading every row's saved peaks, which must not keep a reload waiting.
     history_lane: memory::Lane,
 }
@@ -69,6 +70,7 @@ impl Api {
             live: Arc::default(),
             portraits: Arc::default(),
             plan_lane: memory::Lane::default(),
+            loaded: Default::default(),
             history_lane: memory::Lane::default(),
         }
     }

@@ -26,6 +26,8 @@ const MIB: usize = 1 << 20;
 const SMALL: usize = 32 << 10;
 /// The largest body: ten thousand IPv6 targets with room to spare.
 const BODY_LIMIT: usize = MIB;
+/// The same for all of one customer's rows.
+const CUSTOMER_LIMIT: usize = 16 * MIB;
 /// The same for a request that carries a customer file.
 const FILES_LIMIT: usize = 128 * MIB;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -80,8 +82,8 @@ pub(crate) async fn bound(
     next: Next,
 ) -> Result<Response, Error> {
     let has_files = ["/reload", "/preview", "/sync"].iter().any(|end| route.as_str().ends_with(end));
-    let (limit, budget) =
-        if has_files { (FILES_LIMIT, &budgets.files) } else { (BODY_LIMIT, &budgets.bodies) };
+    let limit = if route.as_str().ends_with("/customers/{name}") { CUSTOMER_LIMIT } else { BODY_LIMIT };
+    let (limit, budget) = if has_files { (FILES_LIMIT, &budgets.files) } else { (limit, &budgets.bodies) };
     let (head, body) = request.into_parts();
     // The answer to a change is small or cannot be withheld, since the change is made.
     let only_reads = head.method == Method::GET || route.as_str().ends_with("/counts");

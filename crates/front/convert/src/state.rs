@@ -35,7 +35,7 @@ pub(crate) fn state(mut old: old::State) -> State {
             meaning: registry.meaning,
             edits: &registry.edits,
             ignored: &registry.ignored,
-            revisions: &registry.revisions,
+            revisions: fields! { all: Vec::from_iter(registry.revisions.iter().map(revision)), whole_after: registry.revisions.front().map_or(0, |it| it.version - 1), amended_lines: 0 },
             retired: &registry.retired,
             tenure: &registry.tenure,
             holders: fields! {
@@ -56,6 +56,14 @@ pub(crate) fn state(mut old: old::State) -> State {
         upgrade: None::<()>,
         backed_up_at: None::<()>,
     })
+}
+
+fn revision(old::Revision { version, digest, at, by, route, rows, texts }: &old::Revision) -> impl Serialize {
+    let texts = texts
+        .as_ref()
+        .map(|it| fields! { loaded: it.0.clone(), revisions: floodwall_config::Revisions::default() });
+    let (amended, touched) = (None::<()>, floodwall_controller::Touched::All);
+    fields! { version: version, digest: digest, at: at, by: by, route: route, rows: rows, texts: texts, amended: amended, touched: touched }
 }
 
 /// The releases before 0.7.0 did not note how old a restore's backup was, but it had the audit line before the restore's.

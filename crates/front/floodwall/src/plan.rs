@@ -83,6 +83,11 @@ pub(crate) fn files(client: &Client, version: Option<u64>) -> Result<PlanFiles> 
     client.get(Route::new(format!("plans/{}", version.map_or("current".into(), |it| it.to_string()))))
 }
 
+/// The plans, among which is the one that the folder is based on, if that is on record.
+fn listed(config: &Config, client: &Client) -> Result<Plans> {
+    client.get(Route::new("plans").maybe("with", config.base().map(|digest| format!("{digest:016x}"))))
+}
+
 /// The version of the plan that the folder is based on, if it is on record.
 fn base<'a>(config: &Config, plans: &'a Plans) -> Option<&'a PlanRecord> {
     plans.plans.iter().find(|plan| match config.base() {
@@ -122,7 +127,7 @@ fn texts(files: PlanFiles) -> Result<[String; 2]> {
 }
 
 fn list(cluster: &Cluster, config: &Config, client: &Client) -> Result<()> {
-    let plans: Plans = client.get(Route::new("plans"))?;
+    let plans = listed(config, client)?;
     if cluster.json {
         return output::json(&plans);
     }
@@ -168,7 +173,7 @@ pub(crate) fn bring_up(
     config: &mut Config,
     client: &Client,
 ) -> Result<(u64, Plans, Vec<std::path::PathBuf>)> {
-    let plans: Plans = client.get(Route::new("plans"))?;
+    let plans = listed(config, client)?;
     let new = files(client, None)?;
     let (version, digest) = (new.version, reload::digest(&new.digest)?);
     let set_aside = config.pull(history(config, client, &plans, version)?, texts(new)?, digest)?;
@@ -210,7 +215,7 @@ fn set_alert_only(cluster: &Cluster, config: &Config, client: &Client, alert_onl
 
 /// Whether the folder's files are known to make the plan that they are based on.
 fn is_unedited(config: &Config, client: &Client) -> Result<bool> {
-    let Some([text, customers]) = base_texts(config, client, &client.get(Route::new("plans"))?)? else {
+    let Some([text, customers]) = base_texts(config, client, &listed(config, client)?)? else {
         return Ok(false);
     };
     let base = Config::parse(SourceFile { path: config.source().path.clone(), text })?;

@@ -17,7 +17,8 @@ use crate::{check, output, plan, units};
 /// How many differences a reload lists. A dry run lists as many as it is given.
 const MOST_SHOWN: usize = 20;
 const WAYS_OUT: &str = "`floodwall plan DIR diff` shows the differences, `floodwall plan DIR pull` brings the \
-                        folder up to date, and `floodwall reload DIR --force` replaces the plan anyway";
+                        folder up to date, `floodwall reload DIR --merge` applies only its own edits, and \
+                        `floodwall reload DIR --force` replaces the plan anyway";
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -29,6 +30,9 @@ pub(crate) struct Args {
     /// Replace the plan in force even if this folder is not based on it
     #[arg(long, conflicts_with = "dry_run")]
     force: bool,
+    /// If this folder is not based on the plan in force, apply only its own edits, and then pull
+    #[arg(long, conflicts_with_all = ["dry_run", "force"])]
+    merge: bool,
     /// Confirm a customer file that leaves the addresses of many rows without an owner, or retiring a collector that alone
     /// hears a router
     #[arg(long)]
@@ -51,11 +55,23 @@ pub(crate) fn run(args: Args) -> Result<()> {
     }
     let route = Route::new("reload")
         .with("force", args.force)
+        .with("merge", args.merge)
         .with("allow_removal", args.allow_removal)
         .with("limit", MOST_SHOWN);
     let mut reloaded: Reloaded = client
         .send(Method::POST, route, &files(&config)?)
         .map_err(|error| if error.is::<Conflict>() { anyhow!("{error}.\n{WAYS_OUT}.") } else { error })?;
+    if args.merge {
+        let pulled = plan::bring_up(&mut config, &client).and_then(|(.., set_aside)| {
+            set_aside
+                .iter()
+                .for_each(|copy| eprintln!("note: the file as you edited it is kept in {}", copy.display()));
+            Ok(config.refresh_bundles()?)
+        });
+        pulled.err().into_iter().for_each(warn_of_stale_folder);
+        drop(turn);
+        return report(&args.cluster, &client, &reloaded);
+    }
     // If an answer was lost, the second try found the first one's plan.
     reloaded.changed |= reloaded.digest != plans.digest;
     if let Err(error) = config.set_base(digest(&reloaded.digest)?).and_then(|()| config.refresh_bundles()) {

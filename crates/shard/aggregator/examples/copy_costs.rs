@@ -154,7 +154,7 @@ fn plans(collectors: &[Collector]) -> Plans {
         from: 0,
         customers,
         shards: 1,
-        members,
+        members: members.into(),
         policy: Policy::default(),
     }))
 }

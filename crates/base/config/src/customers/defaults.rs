@@ -48,7 +48,7 @@ pub(super) fn by_customer(source: &SourceFile, general: Settings) -> HashMap<Str
 /// The customers that have a `*` row and no other, in order.
 pub fn idle_defaults(source: &SourceFile, customers: &Customers) -> BTreeSet<String> {
     let mut names = BTreeSet::from_iter(by_customer(source, Settings::default()).into_keys());
-    customers.rows().iter().for_each(|row| _ = names.remove(&row.customer));
+    names.retain(|name| !customers.has_customer(name));
     names
 }
 

@@ -5,8 +5,10 @@ mod edit;
 mod escalation;
 mod header;
 mod key;
+mod merge;
 mod owners;
 mod records;
+mod sheet;
 mod spelling;
 mod sync;
 #[cfg(test)]
@@ -27,7 +29,9 @@ use self::escalation::StepCells;
 use self::header::{Column, Header, check_length};
 use self::key::ANY_PREFIX;
 pub use self::key::RowKey;
+pub use self::merge::{changed_customers, merge_customers};
 pub use self::owners::Owners;
+pub use self::sheet::{Excerpt, LineChanges, NameKey, Revisions, Scope, Sheet};
 use self::spelling::Spellings;
 pub use self::sync::{Synced, is_total, sync_rows};
 pub use self::write::{as_text_cell, settings_of, write_customers};
@@ -47,6 +51,16 @@ pub fn parse_customers(source: &SourceFile, defaults: &LimitTable) -> Result<Cus
 }
 
 pub(crate) fn parse_at_most(
+    source: &SourceFile,
+    defaults: &LimitTable,
+    most_rows: usize,
+) -> Result<Customers, Error> {
+    let customers = Some(parse_any(source, defaults, most_rows)?).filter(|it| !it.rows().is_empty());
+    customers.ok_or_else(|| Error::in_file(&source.path, "there are no customers below the header"))
+}
+
+/// The same for a file that may have no rows.
+pub(crate) fn parse_any(
     source: &SourceFile,
     defaults: &LimitTable,
     most_rows: usize,
@@ -100,13 +114,9 @@ pub(crate) fn parse_at_most(
     if !problems.is_empty() {
         return Err(Error::on_lines(&source.path, problems));
     }
-    if rows.is_empty() {
-        return Err(Error::in_file(&source.path, "there are no customers below the header"));
-    }
     totals.spread(&mut rows);
     let mut customers = Customers::from(rows);
-    let with_rows = customers.names();
-    customers.rowless = by_customer.into_keys().filter(|name| !with_rows.contains(&**name)).collect();
+    customers.rowless = by_customer.into_keys().filter(|name| !customers.has_customer(name)).collect();
     Ok(customers)
 }
 

@@ -27,7 +27,7 @@ impl<'a> Spellings<'a> {
     }
 }
 
-fn bare(name: &str) -> String {
+pub(super) fn bare(name: &str) -> String {
     let (name, mut bare) = (String::from_iter(name.nfkc()).to_lowercase(), String::new());
     for word in name.split(|c: char| !c.is_alphanumeric()) {
         // "Site 1-2" is not "Site 12".

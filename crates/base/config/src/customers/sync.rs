@@ -16,8 +16,8 @@ use std::ops::Range;
 use csv::StringRecord;
 use ipnet::IpNet;
 
-pub(super) use self::comments::retire_comments;
 use self::comments::{Mark, fit_comment};
+pub(super) use self::comments::{retire_comments, retirements, unmarked};
 use super::edit::{filled_cells, is_setting, line, line_end};
 use super::header::{Column, Header};
 use super::spelling::Spellings;

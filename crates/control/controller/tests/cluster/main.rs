@@ -1,5 +1,6 @@
 //! Real controllers and enforcers in a simulated world. The tests play the aggregators.
 
+mod amending;
 mod blocking;
 mod draining;
 mod harness;

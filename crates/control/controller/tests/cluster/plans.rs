@@ -262,7 +262,7 @@ async fn of_two_reloads_from_one_plan_only_one_is_adopted_and_its_files_can_be_r
 async fn reloads_in_a_loop_are_refused_before_the_kept_plans_fill_the_memory() {
     let cluster = Cluster::running(1).await;
     let controller = &cluster.controllers["c0"];
-    for number in 0..299 {
+    for number in 0..900 {
         force(controller, plan(&number.to_string())).await.unwrap();
     }
     assert_eq!(force(controller, plan("bolt")).await, Err(Rejection::TooFrequent.into()));

@@ -16,6 +16,7 @@ pub(crate) struct Tenant {
 impl Tenant {
     /// The second from which a target has been its own, as far back as plans are kept. `None` unless it is so now.
     pub(crate) fn has_held(&self, target: IpNet, plans: &Plans, now: Epoch) -> Option<Epoch> {
+        let plans = plans.on(target);
         let holds =
             |epoch| plans.at(epoch).customers.row_around(target).is_some_and(|row| row.customer == self.name);
         let gains = plans.iter().map(|plan| plan.from).filter(|from| *from <= now && !holds(from - 1));

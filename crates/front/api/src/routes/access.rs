@@ -146,6 +146,7 @@ pub(super) async fn add_token(
         return Err(Error::Invalid("a customer's token is a viewer's, and has no groups".into()));
     }
     api.controller.catch_up().await?;
+    api.controller.await_gathered(|_, _| customer.is_some() || !groups.is_empty()).await;
     let plans = api.controller.plans().ok_or_else(Error::catching_up)?;
     let mut named = crate::proxy::check(&groups, role)?.into_iter().chain(customer.as_deref());
     if let Some(unknown) = named.find(|name| !plans.newest().customers.has_customer(name)) {

@@ -54,6 +54,11 @@ pub(crate) fn all() -> OpenApiRouter<Api> {
         .routes(routes!(plans::show))
         .routes(routes!(plans::changes))
         .routes(routes!(plans::customer::show, plans::customer::put, plans::customer::remove))
+        .routes(routes!(plans::customer::put_row, plans::customer::remove_row))
+        .route(
+            "/customers/{name}/rows/{prefix}/{length}",
+            axum::routing::put(plans::customer::put_row).delete(plans::customer::remove_row),
+        )
         .routes(routes!(limits::suggest::suggest))
         .routes(routes!(limits::preview::preview))
         .routes(routes!(access::whoami))

@@ -3,6 +3,7 @@
 mod machines;
 mod plans;
 mod restoring;
+mod rows;
 mod secrets;
 
 use std::fs;

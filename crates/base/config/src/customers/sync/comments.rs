@@ -1,5 +1,7 @@
 //! The comments in which a sync remembers what it did to a row.
 
+use std::ops::Range;
+
 use csv::StringRecord;
 
 use super::super::edit::{is_setting, line};
@@ -110,6 +112,17 @@ pub(super) fn fit_comment(
 /// A row in force is newer than its customer's comments on that prefix, so they must not return when it is removed. Those that
 /// say the same as the row go, and the others stay to be read. A piece's mark goes once the piece is edited or gone.
 pub(in crate::customers) fn retire_comments(source: &SourceFile) -> Result<SourceFile, Error> {
+    Ok(with_lines(source, retirements(source)?))
+}
+
+/// The row that a comment holds, if it is one of these.
+pub(in crate::customers) fn unmarked(record: &StringRecord, header: &Header) -> Option<StringRecord> {
+    let mut row = (record[0].starts_with(UNLISTED) || is_unlisted(record, header)).then(|| record.clone())?;
+    Mark::take(&mut row, header).map(|_| row)
+}
+
+/// The comments that [`retire_comments`] replaces, each with its new text.
+pub(in crate::customers) fn retirements(source: &SourceFile) -> Result<Vec<(Range<usize>, String)>, Error> {
     let mut lines = Vec::new();
     if source.text.contains(UNLISTED) {
         let file = Rows::read(source)?;
@@ -127,5 +140,5 @@ pub(in crate::customers) fn retire_comments(source: &SourceFile) -> Result<Sourc
             }
         }
     }
-    Ok(with_lines(source, lines))
+    Ok(lines)
 }

@@ -1,34 +1,48 @@
 //! Reading and changing one customer's rows of the customer file.
 
+use std::collections::BTreeMap;
+
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use floodwall_config::{Cells, RowEdits, RowKey, edit_rows, is_setting, rows_of};
-use floodwall_controller::{Actor, Base, Deed, Route};
+use floodwall_config::{Cells, RowKey, Scope, rows_of};
+use floodwall_controller::{Actor, Deed, ROW_ACTIONS};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
-use super::diff::Differences;
-use super::reload::{Reloaded, commit};
+use super::amend::{Wish, amend, unknown};
+use super::reload::Reloaded;
 use super::texts::InForce;
 use crate::offload::offload;
-use crate::routes::{json, most};
+use crate::routes::json;
 use crate::{Api, Error};
+
+/// A request with a longer body waits for its turn, since its rows take much memory.
+const SMALL_BYTES: usize = 32 << 10;
+/// The same for a customer with more rows.
+const FEW_ROWS: usize = 1000;
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Customer {
-    /// The version of the plan that the rows are from. A change is refused with 409 if another is in force.
+    /// The version of the plan that the rows are from. A change is refused with 409 if the customer has changed since.
     pub based_on: u64,
     /// Each row's cells, by heading. `prefix` is required, and is `*` in the row that gives the customer's defaults.
     /// A setting that is left out is empty.
     #[schema(value_type = Vec<Object>)]
-    pub rows: Vec<std::collections::BTreeMap<String, Value>>,
+    pub rows: Vec<BTreeMap<String, Value>>,
 }
 
-fn unknown(name: &str) -> Error {
-    Error::NotFound(format!("no customer is named {name:?}"))
+/// Work on all of a large customer's rows takes turns with other long work.
+async fn in_turn<T: Send + 'static>(
+    api: &Api,
+    (name, bytes): (&str, usize),
+    work: impl Future<Output = Result<T, Error>> + Send + 'static,
+) -> Result<Json<T>, Error> {
+    let rows =
+        api.controller.registry(|it| it.newest().map_or(0, |plan| plan.customers.rows().count_of(name)));
+    if rows > FEW_ROWS || bytes > SMALL_BYTES { api.plan_lane.run(work).await } else { work.await }.map(Json)
 }
 
 /// A customer's rows as the customer file has them. The answer can be edited and put back.
@@ -39,19 +53,20 @@ pub(in crate::routes) async fn show(
     State(api): State<Api>,
     Path(name): Path<String>,
 ) -> Result<Json<Customer>, Error> {
-    let lane = api.plan_lane.clone();
+    let (shared, wanted) = (api.clone(), name.clone());
     let work = async move {
-        let now = InForce::read(&api).await?;
+        let now = InForce::read(&shared).await?;
         offload(move || {
-            let rows = rows_of(&now.with(None, None)?.customers, &name)?;
-            let rows =
-                rows.into_iter().map(|row| row.into_iter().map(|(name, it)| (name, it.into())).collect());
+            let texts = now.packed()?;
+            let excerpt = shared.loaded.of(texts)?.sheet.excerpt(&texts.revisions, &wanted, Scope::All);
+            let rows = rows_of(&excerpt.source, &wanted)?.into_iter();
+            let rows = rows.map(|row| row.into_iter().map(|(name, it)| (name, it.into())).collect());
             let customer = Customer { based_on: now.version, rows: rows.collect() };
-            if customer.rows.is_empty() { Err(unknown(&name)) } else { Ok(customer) }
+            if customer.rows.is_empty() { Err(unknown(&wanted)) } else { Ok(customer) }
         })
         .await
     };
-    lane.run(work).await.map(Json)
+    in_turn(&api, (&name, 0), work).await
 }
 
 /// Adds a customer, or replaces all of its rows.
@@ -63,20 +78,21 @@ pub(in crate::routes) async fn put(
     Path(name): Path<String>,
     body: Bytes,
 ) -> Result<Json<Reloaded>, Error> {
-    let lane = api.plan_lane.clone();
+    let (shared, wanted, bytes) = (api.clone(), name.clone(), body.len());
     let work = async move {
-        let customer: Customer = json(&body)?;
-        if customer.rows.is_empty() {
+        let Customer { based_on, rows } = json(&body)?;
+        if rows.is_empty() {
             return Err(Error::Invalid("a customer has at least one row; DELETE removes it".into()));
         }
-        replace(api, Deed::new(&actor, "set-customer", &name), name, customer).await
+        let wish = Wish::Rows(rows.into_iter().map(cells).collect::<Result<_, _>>()?);
+        amend(&shared, Deed::new(&actor, "set-customer", &wanted), wanted, wish, Some(based_on)).await
     };
-    lane.run(work).await.map(Json)
+    in_turn(&api, (&name, bytes), work).await
 }
 
 #[derive(Deserialize, IntoParams)]
 pub(in crate::routes) struct RemovalQuery {
-    /// The version of the plan in force. The answer is 409 if it is another.
+    /// The version of the plan that was read. The answer is 409 if the customer has changed since.
     based_on: u64,
 }
 
@@ -89,83 +105,67 @@ pub(in crate::routes) async fn remove(
     Path(name): Path<String>,
     Query(RemovalQuery { based_on }): Query<RemovalQuery>,
 ) -> Result<Json<Reloaded>, Error> {
-    let (deed, customer) =
-        (Deed::new(&actor, "remove-customer", &name), Customer { based_on, rows: Vec::new() });
-    api.plan_lane.clone().run(replace(api, deed, name, customer)).await.map(Json)
+    let (shared, wanted, deed) = (api.clone(), name.clone(), Deed::new(&actor, "remove-customer", &name));
+    let work = async move { amend(&shared, deed, wanted, Wish::Rows(Vec::new()), Some(based_on)).await };
+    in_turn(&api, (&name, 0), work).await
 }
 
-async fn replace(api: Api, deed: Deed, name: String, customer: Customer) -> Result<Reloaded, Error> {
-    let now = InForce::read(&api).await?;
-    let (shared, seen) = (api.clone(), now.version);
-    let prepare = move || {
-        let mut texts = now.with(None, None)?;
-        let old = rows_of(&texts.customers, &name)?;
-        if old.is_empty() && customer.rows.is_empty() {
-            return Err(unknown(&name));
-        }
-        let edits = edits(&now, &name, old, customer.rows)?;
-        let kept = || edits.iter().filter(|(_, cells)| cells.is_some());
-        let (lines, count) = (kept().count(), kept().filter_map(|(key, _)| key.prefix()).count());
-        texts.customers.text = edit_rows(&texts.customers, edits)?;
-        let has_defaults = lines == count || rows_of(&texts.customers, &name)?.len() == lines;
-        let draft = texts.into_draft(&shared, Base::Version(customer.based_on), Route::Checked)?;
-        if !has_defaults
-            || draft.plan().customers.rows().iter().filter(|row| row.customer == name).count() != count
-        {
-            return Err(Error::Refused(format!(
-                "the customer file would not read {name:?} back as it is given"
-            )));
-        }
-        let differences = Differences::between(&now.plan, draft.plan(), most(None));
-        Ok((draft, differences))
-    };
-    let (draft, differences) = offload(prepare).await?;
-    commit(&api, deed, draft, differences, seen, None).await
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(in crate::routes) struct RowQuery {
+    /// The version of the plan that was read. If it is given, the answer is 409 if the customer has changed since.
+    based_on: Option<u64>,
 }
 
-/// Notes that a new row does not mention stay as they are.
-fn edits(
-    now: &InForce,
-    name: &str,
-    old: Vec<Cells>,
-    new: Vec<std::collections::BTreeMap<String, Value>>,
-) -> Result<RowEdits, Error> {
-    let key = |cells: &Cells| {
-        let prefix = cells.get("prefix").ok_or(Error::Invalid("a row has no `prefix`".into()))?;
-        RowKey::parse(name, prefix).map_err(Error::Invalid)
-    };
-    let mut old: std::collections::BTreeMap<_, _> =
-        old.into_iter().map(|cells| Ok((key(&cells)?, cells))).collect::<Result<_, Error>>()?;
-    let mut edits = RowEdits::new();
-    for row in new {
-        let mut cells: Cells = row.into_iter().map(cell).collect::<Result<_, _>>()?;
-        let key = key(&cells)?;
-        let holder =
-            key.prefix().and_then(|it| now.plan.customers.inside(it).next().filter(|row| row.prefix == it));
-        if let Some(holder) = holder.filter(|row| row.customer != name) {
-            return Err(Error::Refused(format!("{key} belongs to {:?}", holder.customer)));
-        }
-        for heading in old.remove(&key).unwrap_or_default().into_keys().filter(|heading| is_setting(heading))
-        {
-            cells.entry(heading).or_default();
-        }
-        if cells.insert("customer".into(), name.into()).is_some_and(|other| other != name) {
-            return Err(Error::Invalid("a row names another customer than the path does".into()));
-        }
-        if edits.insert(key.clone(), Some(cells)).is_some() {
-            return Err(Error::Invalid(format!("{key} is given twice")));
-        }
+type RowPath = Path<Vec<String>>;
+
+/// Adds a row, and its customer if that is new, or replaces its settings. The body has its cells by heading. A setting that
+/// is left out is empty, and a note that is left out stays.
+#[utoipa::path(put, path = "/customers/{name}/rows/{prefix}", tag = "customers", request_body = Object,
+    params(("name" = String, Path), ("prefix" = String, Path, description = "A network, an address, or `*` for the customer's defaults"), RowQuery),
+    responses((status = OK, body = Reloaded)))]
+pub(in crate::routes) async fn put_row(
+    State(api): State<Api>,
+    Extension(actor): Extension<Actor>,
+    path: RowPath,
+    Query(RowQuery { based_on }): Query<RowQuery>,
+    body: Bytes,
+) -> Result<Json<Reloaded>, Error> {
+    let (name, key) = row_named(path.0)?;
+    let mut cells = cells(json(&body)?)?;
+    if RowKey::parse(&name, cells.entry("prefix".into()).or_insert(key.cell())).as_ref() != Ok(&key) {
+        return Err(Error::Invalid("the row names another prefix than the path does".into()));
     }
-    edits.extend(old.into_keys().map(|key| (key, None)));
-    Ok(edits)
+    let deed = Deed::new(&actor, ROW_ACTIONS[0], format!("{name} {}", key.cell()));
+    amend(&api, deed, name, Wish::Row(key, Some(cells)), based_on).await.map(Json)
 }
 
-fn cell((heading, value): (String, Value)) -> Result<(String, String), Error> {
-    let text = match value {
-        Value::Null => String::new(),
-        Value::String(text) => text,
-        Value::Bool(_) | Value::Number(_) => value.to_string(),
-        _ => return Err(Error::Invalid(format!("{heading:?} is not text, a number, true or false"))),
+/// Removes a row. A total that no other row gives moves to the customer's `*` row.
+#[utoipa::path(delete, path = "/customers/{name}/rows/{prefix}", tag = "customers",
+    params(("name" = String, Path), ("prefix" = String, Path), RowQuery), responses((status = OK, body = Reloaded)))]
+pub(in crate::routes) async fn remove_row(
+    State(api): State<Api>,
+    Extension(actor): Extension<Actor>,
+    path: RowPath,
+    Query(RowQuery { based_on }): Query<RowQuery>,
+) -> Result<Json<Reloaded>, Error> {
+    let (name, key) = row_named(path.0)?;
+    let deed = Deed::new(&actor, ROW_ACTIONS[1], format!("{name} {}", key.cell()));
+    amend(&api, deed, name, Wish::Row(key, None), based_on).await.map(Json)
+}
+
+/// A prefix whose slash is not escaped is two parts of the path.
+fn row_named(mut path: Vec<String>) -> Result<(String, RowKey), Error> {
+    let name = path.remove(0);
+    RowKey::parse(&name, &path.join("/")).map(|key| (name, key)).map_err(Error::Invalid)
+}
+
+fn cells(row: BTreeMap<String, Value>) -> Result<Cells, Error> {
+    let cell = |(heading, value): (String, Value)| match value {
+        Value::Null => Ok((heading, String::new())),
+        Value::String(text) => Ok((heading, text)),
+        Value::Bool(_) | Value::Number(_) => Ok((heading, value.to_string())),
+        _ => Err(Error::Invalid(format!("{heading:?} is not text, a number, true or false"))),
     };
-    Ok((heading, text))
+    row.into_iter().map(cell).collect()
 }

@@ -1,8 +1,10 @@
 //! Reading back the plan in force and earlier ones, and replacing it.
 
+pub(crate) mod amend;
 pub mod customer;
 pub mod diff;
 mod losses;
+mod merge;
 pub(super) mod owned;
 pub mod reload;
 pub mod sync;
@@ -75,20 +77,41 @@ pub struct PlanRecord {
     pub kept: bool,
 }
 
-impl From<&Revision> for PlanRecord {
-    fn from(Revision { version, digest, at, by, route, rows, texts }: &Revision) -> Self {
-        let (digest, by, kept) = (digest_text(*digest), by.clone(), texts.is_some());
-        Self { version: *version, digest, at: *at, by, route: *route, rows: *rows, kept }
+impl From<(&Revision, bool)> for PlanRecord {
+    fn from((Revision { version, digest, at, by, route, rows, .. }, kept): (&Revision, bool)) -> Self {
+        Self {
+            version: *version,
+            digest: digest_text(*digest),
+            at: *at,
+            by: by.clone(),
+            route: *route,
+            rows: *rows,
+            kept,
+        }
     }
 }
 
+/// The changes of single customers are listed among only so many of the latest plans.
+const LATEST: usize = 1000;
+
+#[derive(Deserialize, IntoParams)]
+pub(super) struct ListQuery {
+    /// A plan's digest. It is listed, if it is on record, even if it changed one customer over a thousand plans ago.
+    with: Option<String>,
+}
+
 /// The newest plan, and the record of those before it.
-#[utoipa::path(get, path = "/plans", tag = "plans", operation_id = "plans",
+#[utoipa::path(get, path = "/plans", tag = "plans", operation_id = "plans", params(ListQuery),
     responses((status = OK, body = Plans)))]
 pub(super) async fn list(
     State(api): State<Api>,
     Extension(privilege): Extension<Privilege>,
+    Query(ListQuery { with }): Query<ListQuery>,
 ) -> Result<Json<Plans>, Error> {
+    let with = with.and_then(|text| u64::from_str_radix(&text, 16).ok());
+    let is_listed = |(nth, (it, _)): &(usize, (&Revision, bool))| {
+        *nth < LATEST || it.amended.is_none() || Some(it.digest) == with
+    };
     api.controller.catch_up().await?;
     let revoked_tokens = api.controller.access(|access| access.revoked().cloned().collect());
     let folder_tokens =
@@ -96,7 +119,7 @@ pub(super) async fn list(
     let plans = api.controller.registry(|registry| {
         let newest = registry.newest()?;
         // One that waits for its date is not in effect yet, however long it has waited.
-        let is_dated = registry.dated()?.version == newest.version;
+        let is_dated = registry.gathered().or(registry.dated())?.version == newest.version;
         Some(Plans {
             version: registry.version(),
             digest: digest_text(registry.digest()),
@@ -110,7 +133,9 @@ pub(super) async fn list(
             retired_keys: registry.retired().clone(),
             revoked_tokens,
             folder_tokens,
-            plans: registry.revisions().rev().map(PlanRecord::from).collect(),
+            plans: (registry.record_of_revisions().with_kept().enumerate().filter(is_listed))
+                .map(|(_, it)| it.into())
+                .collect(),
         })
     });
     plans.map(Json).ok_or_else(Error::catching_up)

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
 
 use super::diff::Differences;
+use super::merge::{merge, touched};
 use super::texts::{InForce, Texts};
 use super::{ChangesQuery, changes_of, digest_text};
 use crate::offload::offload;
@@ -76,6 +77,10 @@ pub(in crate::routes) struct ReloadQuery {
     /// Replace the plan in force even if the files are not based on it.
     #[serde(default)]
     force: bool,
+    /// If the files are based on an earlier plan, make only their own edits in the plan in force. The answer is 409 if a customer
+    /// that they change has changed since.
+    #[serde(default)]
+    merge: bool,
     /// Confirms a file that leaves the addresses of over 100 rows, or of over ten that are most of the plan, without an owner.
     /// It also confirms retiring a collector that alone hears a router.
     #[serde(default)]
@@ -114,18 +119,41 @@ pub(in crate::routes) async fn reload(
     Query(query): Query<ReloadQuery>,
     body: Bytes,
 ) -> Result<Json<Reloaded>, Error> {
-    api.plan_lane.clone().run(run(api, actor, query, body)).await.map(Json)
+    if query.force && query.merge {
+        return Err(Error::Invalid("give `force` or `merge`, and not both".into()));
+    }
+    // Such a request is made on whatever plan is in force.
+    let names_nothing = body.len() < 100 && json::<NewFiles>(&body).is_ok_and(|it| it.based_on.is_none());
+    let (lane, controller) = (api.plan_lane.clone(), api.controller.clone());
+    let holds = !query.dry_run && (query.force || query.merge || names_nothing);
+    let work = run(api, actor, query, body);
+    lane.run(async move { if holds { controller.with_amendments_held(work).await } else { work.await } })
+        .await
+        .map(Json)
 }
 
 async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<Reloaded, Error> {
     let (now, shared, is_own) = (InForce::read(&api).await?, api.clone(), body.is_empty());
     let (now, mut draft, own, differences, removal) = offload(move || {
         let (texts, based_on) = if is_own { own_files(&shared.config)? } else { posted_files(&now, body)? };
-        let own = is_own.then(|| texts.config.clone());
-        let draft = match based_on {
-            Some(name) => texts.into_draft(&shared, name.base()?, Route::Checked)?,
-            None => texts.into_draft(&shared, Base::Version(1), Route::Unchecked)?,
+        let (base, route) = match based_on {
+            Some(name) => (name.base()?, Route::Checked),
+            None => (Base::Version(1), Route::Unchecked),
         };
+        let merges =
+            query.merge && route == Route::Checked && !shared.controller.registry(|it| it.accepts(base));
+        let own = (is_own && !merges).then(|| texts.config.clone());
+        let in_force = (merges || !query.dry_run).then(|| now.with(None, None));
+        let (texts, base) = match &in_force {
+            Some(Ok(in_force)) if merges => {
+                (merge(&shared, base, texts, in_force)?, Base::Version(now.version))
+            }
+            _ => (texts, base),
+        };
+        let touched =
+            in_force.and_then(Result::ok).map(|it| (now.version, touched(&it.customers, &texts.customers)));
+        let mut draft = texts.into_draft(&shared, base, route)?;
+        draft.touched = touched;
         let differences = Differences::between(&now.plan, draft.plan(), most(query.limit));
         let removal = LargeRemoval::between(&now.plan.customers, &draft.plan().customers);
         Ok::<_, Error>((now, draft, own, differences, removal.map(|it| it.to_string())))
@@ -210,8 +238,16 @@ pub(super) async fn commit(
     seen: u64,
     limit: Option<usize>,
 ) -> Result<Reloaded, Error> {
-    let floodwall_controller::Reloaded { changed, version, digest, from } =
-        api.controller.commit(deed, draft).await?;
+    answer(api, api.controller.commit(deed, draft).await?, differences, seen, limit).await
+}
+
+pub(super) async fn answer(
+    api: &Api,
+    floodwall_controller::Reloaded { changed, version, digest, from }: floodwall_controller::Reloaded,
+    differences: Differences,
+    seen: u64,
+    limit: Option<usize>,
+) -> Result<Reloaded, Error> {
     let differences = match changed {
         false => Differences::default(),
         true if version <= seen => changes_of(api, version, ChangesQuery { since: None, limit }).await?,

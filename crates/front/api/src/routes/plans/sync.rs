@@ -71,7 +71,9 @@ pub(in crate::routes) async fn sync(
         let OwnerList { owners, based_on } = offload(move || json(&body)).await?;
         let (list, began) = (Arc::new(SourceFile { path: "owners".into(), text: owners }), Instant::now());
         loop {
-            match attempt(&api, &actor, query, list.clone(), based_on).await {
+            let attempt = attempt(&api, &actor, query, list.clone(), based_on);
+            let holds = !query.dry_run && based_on.is_none();
+            match if holds { api.controller.with_amendments_held(attempt).await } else { attempt.await } {
                 Err(Error::Conflict(_)) if based_on.is_none() && began.elapsed() < RETRY_FOR => {}
                 outcome => return outcome,
             }
@@ -109,11 +111,16 @@ fn prepare(
     let mut texts = now.with(None, None)?;
     let floodwall_config::Synced { text, mut notes, doubt } =
         sync_rows(&texts.customers, Owners::parse(list)?, query.keep_others)?;
-    let files_differ = std::mem::replace(&mut texts.customers.text, text) != texts.customers.text;
-    let draft = files_differ.then(|| texts.into_draft(api, base, Route::Checked)).transpose()?;
+    let old =
+        SourceFile { text: std::mem::replace(&mut texts.customers.text, text), path: Default::default() };
+    let files_differ = old.text != texts.customers.text;
+    let touched = (files_differ && !query.dry_run)
+        .then(|| (now.version, super::merge::touched(&old, &texts.customers)));
+    let mut draft = files_differ.then(|| texts.into_draft(api, base, Route::Checked)).transpose()?;
+    draft.iter_mut().for_each(|draft| draft.touched = touched.clone());
     let new: &Plan = draft.as_ref().map_or(&now.plan, |draft| draft.plan());
-    let is_new = |row: &&floodwall_model::Row| now.plan.customers.row_around(row.prefix) != Some(row);
-    notes.extend(advice::unchosen(&Vec::from_iter(new.customers.rows().iter().filter(is_new).cloned())));
+    let changed = new.customers.rows().differing(now.plan.customers.rows());
+    notes.extend(advice::unchosen(&Vec::from_iter(changed.filter_map(|(_, [_, row])| Some(row?.to_row())))));
     let differences = Differences::between(&now.plan, new, most(query.limit));
     let removal =
         LargeRemoval::between(&now.plan.customers, &new.customers).map(|it| it.to_string()).or(doubt);

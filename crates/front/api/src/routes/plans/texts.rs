@@ -9,8 +9,8 @@ use floodwall_model::Plan;
 use crate::{Api, Error, advice};
 
 /// A controller with 2 GiB can hold the plans, the log entry and the snapshot that a file of this size makes.
-const MOST_ROWS: usize = 400_000;
-const MOST_MEGABYTES: usize = 120;
+pub(super) const MOST_ROWS: usize = 1_100_000;
+const MOST_MEGABYTES: usize = 330;
 
 /// The newest plan.
 pub(in crate::routes) struct InForce {
@@ -45,7 +45,7 @@ impl InForce {
         }
     }
 
-    fn packed(&self) -> Result<&PackedTexts, Error> {
+    pub(super) fn packed(&self) -> Result<&PackedTexts, Error> {
         let unseen =
             "the cluster has not kept the files of its plan; reload those files once, or others with --force";
         self.texts.as_ref().ok_or(Error::Refused(unseen.into()))
@@ -72,8 +72,8 @@ impl InForce {
 /// A plan's digest and files.
 pub(super) fn kept(api: &Api, version: u64) -> Result<(u64, PackedTexts), Error> {
     let kept = api.controller.registry(|registry| {
-        let revision = registry.revisions().find(|revision| revision.version == version)?;
-        Some((revision.digest, revision.texts.clone()?))
+        let all = registry.record_of_revisions();
+        Some((all.get(version)?.digest, all.texts_of(version)?))
     });
     kept.ok_or_else(|| Error::NotFound(format!("the files of plan {version} are not kept")))
 }

@@ -8,7 +8,7 @@ mod tenure;
 mod words;
 
 pub(crate) use access::{Access, Deed, Denial};
-pub(crate) use plans::Registry;
+pub(crate) use plans::{Registry, Revision};
 pub(crate) use state::{Outcome, State};
 
 use crate::v060::controller::{files, generation};
