@@ -78,7 +78,14 @@ mod tests {
         let (prefix, limits) = ("10.0.0.0/16".parse().unwrap(), Limits::NONE);
         let row = Row { customer, prefix, limits, action, alert_only: false, by_protocol: false, escalation };
         let (customers, members) = (vec![row].into(), vec![member("a", Role::Aggregator, Some(0))]);
-        let plan = Plan { version: 1, from: 0, customers, shards: 1, members, policy: Policy::default() };
+        let plan = Plan {
+            version: 1,
+            from: 0,
+            customers,
+            shards: 1,
+            members: members.into(),
+            policy: Policy::default(),
+        };
         let mut forwarder = Forwarder::new(Plans::new(Arc::new(plan)), 1, START);
         let mut old = OldRecords::new(&world.env("collector").disk, Instant(0));
         let (mut packets, mut shelved, mut has_failed, mut is_answered) = (0, 0, false, false);

@@ -88,7 +88,7 @@ fn play(
     let (mut played, mut held, mut blocked) =
         (Played::default(), BTreeSet::new(), BTreeMap::<_, Time>::new());
     runtime(seed).block_on(async {
-        let world = World::new(seed, script.plan.members.clone());
+        let world = World::new(seed, script.plan.members.to_vec());
         world.set_conditions(Conditions { delay: Duration::from_millis(75), ..Conditions::default() });
         let mut cluster = Cluster::new(world.clone(), &script.plan);
         let edge = Settings::Simulated { hides_drops: false, routes_per_second };

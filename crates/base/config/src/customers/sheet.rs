@@ -388,8 +388,10 @@ mod tests {
                 );
                 past.push((revisions.apply(changes), whole.text));
                 let now = source(sheet.text(&revisions));
-                // A line that the file was loaded with returns to its place.
-                assert_eq!(sorted(&now.text), sorted(&due.text));
+                // A line that the file was loaded with returns to its place, and other rows' comments are retired later.
+                let [own, whole] =
+                    [&now, &due].map(|it| super::super::sync::retire_comments(it).unwrap().text);
+                assert_eq!(sorted(&own), sorted(&whole));
                 assert_eq!(
                     rows_of(&sheet.excerpt(&revisions, name, Scope::All).source, name).unwrap(),
                     rows_of(&now, name).unwrap()

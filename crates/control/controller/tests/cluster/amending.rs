@@ -86,7 +86,9 @@ async fn ten_changes_a_second_make_one_plan_a_second_and_each_holds_from_the_sec
             505 => cluster.kill(leader),
             700 => cluster.start(leader).await,
             300 | 900 => {
-                assert!(cluster.time_to_filter(host((number / 100) as u8)).await < Duration::from_millis(100))
+                let target = host((number / 100) as u8);
+                cluster.flood(target);
+                assert!(cluster.time_to_filter(target).await < Duration::from_millis(100));
             }
             _ => {}
         }
