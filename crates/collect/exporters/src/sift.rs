@@ -77,22 +77,21 @@ impl Rates {
         if let Some(higher) = datagram.higher_rate.filter(|_| router.sampling_rate.is_none()) {
             (self.ambiguous, sifted.is_rate_ambiguous) = ((higher, now), true);
         }
-        // Nearly every datagram has one rate and nothing to leave out, which a pass with no branch shows.
+        // Nearly every datagram has one rate and nothing to leave out, so these branches are never taken.
         let rate = records.first().and_then(|record| record.sampling_rate);
         let is_odd = |record: &Record| {
-            let is_ordinary = (record.packets < 1 << 32)
-                & (record.bytes.wrapping_sub(record.packets.wrapping_mul(PACKET_BYTES[0]))
-                    <= record.packets.wrapping_mul(PACKET_BYTES[1] - PACKET_BYTES[0]));
-            !is_ordinary
-                | record.is_suspect
-                | record.is_sampled_whole
-                | (record.direction == unwanted)
-                | (record.sampling_rate != rate)
+            let (packets, [least, most]) = (record.packets, PACKET_BYTES);
+            record.sampling_rate != rate
+                || record.direction == unwanted
+                || record.is_suspect
+                || record.is_sampled_whole
+                || packets >= 1 << 32
+                || record.bytes.wrapping_sub(packets * least) > packets * (most - least)
         };
         if external.is_empty()
             && router.sampling_rate.is_none()
             && router.sampling.is_none()
-            && !records.iter().fold(false, |any, record| any | is_odd(record))
+            && !records.iter().any(is_odd)
             && rate.is_some_and(|rate| self.admit(rate, may_be_swapped, now, &mut sifted))
         {
             return sifted;

@@ -53,31 +53,35 @@ pub struct Record {
 
 impl Default for Record {
     fn default() -> Self {
-        Self {
-            src: Ipv4Addr::UNSPECIFIED.into(),
-            dst: Ipv4Addr::UNSPECIFIED.into(),
-            protocol: 0,
-            protocol_unknown: false,
-            src_port: 0,
-            dst_port: 0,
-            tcp_flags: 0,
-            variant: 0,
-            later_fragment: false,
-            packets: 0,
-            bytes: 0,
-            ip_length: 0,
-            given: Given::default(),
-            sampling_rate: None,
-            times: FlowTimes::Unknown,
-            lacks: None,
-            direction: Direction::Unknown,
-            input: 0,
-            output: 0,
-            is_reverse: false,
-            is_sampled_whole: false,
-            is_suspect: false,
-        }
+        Self::EMPTY
     }
+}
+
+impl Record {
+    pub(crate) const EMPTY: Self = Self {
+        src: IpAddr::V4(Ipv4Addr::UNSPECIFIED),
+        dst: IpAddr::V4(Ipv4Addr::UNSPECIFIED),
+        protocol: 0,
+        protocol_unknown: false,
+        src_port: 0,
+        dst_port: 0,
+        tcp_flags: 0,
+        variant: 0,
+        later_fragment: false,
+        packets: 0,
+        bytes: 0,
+        ip_length: 0,
+        given: Given(0),
+        sampling_rate: None,
+        times: FlowTimes::Unknown,
+        lacks: None,
+        direction: Direction::Unknown,
+        input: 0,
+        output: 0,
+        is_reverse: false,
+        is_sampled_whole: false,
+        is_suspect: false,
+    };
 }
 
 /// The fields of a [`Record`] that its exporter has filled in. The others are zero, which then says nothing.

@@ -19,6 +19,8 @@ const SAMPLED_IPV6: u32 = 4;
 /// A raw header's protocol.
 const ETHERNET: u32 = 1;
 
+const SAMPLE: Record = Record { packets: 1, times: FlowTimes::AtExport, ..Record::EMPTY };
+
 /// In place of an interface.
 const DEVICE_ITSELF: u32 = 0x3fff_ffff;
 
@@ -58,7 +60,7 @@ pub(crate) fn decode(payload: &[u8], out: &mut Datagram) {
         }
         out.flow_records += 1;
         // Filled in where it lies, since moving a record that was just written stalls the processor.
-        let record = out.records.push_mut(Record::default());
+        let record = out.records.push_mut(SAMPLE);
         let read = flow_sample(body, kind == EXPANDED_FLOW_SAMPLE, &mut out.sample_sources, record);
         if let Err(reason) = read.unwrap_or(Err(Skip::Malformed)) {
             out.records.pop();
@@ -128,7 +130,6 @@ fn flow_sample(
     };
     let [input, output] = [input, output].map(|index| if index == DEVICE_ITSELF { 0 } else { index });
     (record.sampling_rate, record.input, record.output) = (NonZeroU32::new(rate), input, output);
-    (record.packets, record.times) = (1, FlowTimes::AtExport);
     if describe_ethernet_header(cursor, record) == Some(true) {
         return Some(Ok(()));
     }

@@ -63,7 +63,8 @@ impl Stream {
 /// Whether it has samples, all of them beyond suspicion and at this rate.
 #[inline]
 pub(super) fn can_be_in_volley(datagram: &Datagram, rate: u32) -> bool {
-    let is_odd = |any, it: &Record| any | it.is_suspect | (it.sampling_rate.map_or(0, u32::from) != rate);
+    let is_plain = |it: &Record| !it.is_suspect && it.sampling_rate.map_or(0, u32::from) == rate;
     datagram.header.stream.format == Format::Sflow
-        && !datagram.records.iter().fold(datagram.records.is_empty(), is_odd)
+        && !datagram.records.is_empty()
+        && datagram.records.iter().all(is_plain)
 }
