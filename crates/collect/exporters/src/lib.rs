@@ -49,5 +49,5 @@ type Map<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
 
 pub use exporters::{Exporters, Refusal, Roster};
 pub use floodwall_model::routers::{Router, Settings};
-pub use outlet::{Batch, Flows, Place, Sending, StreamSlot};
+pub use outlet::{Batch, Place, Sending, StreamSlot};
 pub use windows::Verdict;

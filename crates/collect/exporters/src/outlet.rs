@@ -55,37 +55,10 @@ pub struct StreamSlot {
     pub generation: u32,
 }
 
-/// Records of a [`Batch`] that have one [`Place`].
-#[derive(Clone, Copy, Debug)]
-pub struct Flows<'a> {
-    pub stream: &'a StreamId,
-    pub sending: &'a Sending,
-    /// These are the batch's first.
-    pub first: bool,
-    pub records: &'a [Record],
-    pub start: Time,
-    pub end: Time,
-    pub slack: Slack,
-    pub rate: u32,
-    pub is_evidence: bool,
-    pub is_rest: bool,
-}
-
 impl<'a> Batch<'a> {
     #[inline]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&'a Record, &'a Place)> + use<'a> {
         self.records.iter().zip(self.places)
-    }
-
-    #[inline]
-    pub fn runs(&self) -> impl Iterator<Item = Flows<'a>> + use<'a> {
-        let (Self { stream, sending, records, places, .. }, mut done) = (*self, 0);
-        places.chunk_by(|a, b| a == b).map(move |same| {
-            let Place { start, end, slack, rate, is_evidence, is_rest } = same[0];
-            let (first, records) = (done == 0, &records[done..][..same.len()]);
-            done += same.len();
-            Flows { stream, sending, first, records, start, end, slack, rate, is_evidence, is_rest }
-        })
     }
 }
 
