@@ -68,6 +68,13 @@ impl Traces {
         self.all.entry(feed).and_modify(|it| it.nap.put_off());
     }
 
+    /// Wakes two feeds, of which the first has had a record so much later than the second.
+    pub(super) fn handle_match(&mut self, (feed, other): (Feed, Feed), clues: &Clues, lag_ms: i32) {
+        [feed, other].into_iter().for_each(|it| self.wake(it));
+        let sent = (clues.sent.to.0 as u32).wrapping_add_signed(lag_ms.wrapping_neg());
+        self.all.entry(other).and_modify(|it| it.nap.want_from(sent));
+    }
+
     /// `None` if its feed is forgotten.
     pub(super) fn holder(&self, Sighting { by, stamp, sent }: Sighting) -> Option<Holder> {
         self.names.get(&by).map(|&(feed, exporter)| Holder { feed, exporter, stamp, sent })

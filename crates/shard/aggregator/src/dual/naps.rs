@@ -25,6 +25,8 @@ pub(super) struct Nap {
     dull_clues: u8,
     sent: Time,
     missed: VecDeque<Single>,
+    /// Another feed has had what this one sent then, and so may come to have all that followed.
+    wanted_from: Option<u32>,
 }
 
 impl Nap {
@@ -54,7 +56,18 @@ impl Nap {
         }
     }
 
-    pub(super) fn take_missed(&mut self) -> Vec<Single> {
-        std::mem::take(&mut self.missed).into()
+    pub(super) fn want_from(&mut self, sent: u32) {
+        self.wanted_from = self.wanted_from.filter(|it| is_before(*it, sent)).or(Some(sent));
     }
+
+    /// The missed records that are wanted.
+    pub(super) fn take_wanted(&mut self) -> Vec<Single> {
+        let Some(from) = self.wanted_from.take() else { return Vec::new() };
+        let wanted = self.missed.iter().rev().take_while(|(.., sent)| !is_before(*sent, from)).count();
+        self.missed.drain(self.missed.len() - wanted..).collect()
+    }
+}
+
+fn is_before(sent: u32, other: u32) -> bool {
+    sent.wrapping_sub(other).cast_signed() < 0
 }
