@@ -7,6 +7,9 @@ use floodwall_model::routers::ExportKind;
 use floodwall_model::{NodeName, Time};
 use floodwall_sketch::Sketch;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::packed::{hashes, stamped};
 
 /// A stream, as its collector names it. The lower half is a hash of its exporter's address, format and domain, which it
 /// shares with its *kin*. The upper half tells kin apart at one collector.
@@ -97,14 +100,17 @@ pub struct Clues {
     /// The sequence numbers of its first and its last datagram.
     pub numbers: [u32; 2],
     /// Of single records.
-    pub records: Vec<u64>,
+    #[serde(with = "hashes")]
+    pub records: SmallVec<[u64; 2]>,
     /// Of a record with no times, together with those before it and its datagram's number. It comes with that header's clock.
     pub numbered: Option<(u64, u32)>,
     pub run: Option<Run>,
     /// Of many records in a row from several senders, less their times. Chance does not repeat these.
-    pub series: Vec<(u64, Stamp)>,
+    #[serde(with = "stamped")]
+    pub series: SmallVec<[(u64, Stamp); 2]>,
     /// Of single records among several senders, less their times, in ascending order. One that came twice is here twice.
-    pub singles: Vec<(u64, Stamp)>,
+    #[serde(with = "stamped")]
+    pub singles: SmallVec<[(u64, Stamp); 6]>,
     /// A byte of each record's hash, in their order, or nothing unless a replica has asked. See [`Shared::wants_trail`].
     pub trail: Vec<u8>,
 }

@@ -72,8 +72,8 @@ fn clues(router: u64, sent: Stretch) -> Clues {
         records: least(router, 1, sent, 2).into_iter().map(|(it, _)| it).collect(),
         numbered: router.is_multiple_of(3).then(|| least(router, 2, sent, 1)[0]),
         run: Some(Run { hash: series[0].0, number, skipped: 0 }),
-        series,
-        singles: stamped(3, 6),
+        series: series.into(),
+        singles: stamped(3, 6).into(),
         trail: Vec::new(),
     }
 }

@@ -159,11 +159,11 @@ mod tests {
             clock_offset: 0,
             machine: Default::default(),
             numbers: [0; 2],
-            records: Vec::new(),
+            records: Default::default(),
             numbered: None,
             run: None,
-            series: Vec::new(),
-            singles: Vec::new(),
+            series: Default::default(),
+            singles: Default::default(),
             trail: Vec::new(),
         };
         let alarm =

@@ -325,11 +325,11 @@ fn finds_a_copy_among_400_routers(late: u64, lasts: u64, one_in: u64) -> bool {
                 clock_offset: 0,
                 machine: Machine::Unknown,
                 numbers: [0; 2],
-                records: Vec::new(),
+                records: Default::default(),
                 numbered: None,
                 run: None,
                 series: hashes.map(|hash| (hash, Stamp::Unix(then as u32 * 1_000))).collect(),
-                singles: Vec::new(),
+                singles: Default::default(),
                 trail: Vec::new(),
             };
             links.add(
@@ -368,11 +368,11 @@ fn tick_of(source: u64, router: u64, (ms, late): (i64, i64)) -> Clues {
         clock_offset: late as u32,
         machine: Machine::Unknown,
         numbers: [0; 2],
-        records: Vec::new(),
+        records: Default::default(),
         numbered: None,
         run: None,
         series: [0, 1].map(|nth| (hash(nth), Stamp::Unix((ms - late) as u32))).into(),
-        singles: Vec::new(),
+        singles: Default::default(),
         trail: Vec::new(),
     }
 }
@@ -440,11 +440,11 @@ fn order_does_not_link_two_feeds_that_have_had_one_series_at_different_times() {
                 clock_offset: 0,
                 machine: Machine::Unknown,
                 numbers: [0; 2],
-                records: Vec::new(),
+                records: Default::default(),
                 numbered: None,
                 run: None,
-                series: vec![(hash, stamp)],
-                singles: Vec::new(),
+                series: vec![(hash, stamp)].into(),
+                singles: Default::default(),
                 trail: Vec::new(),
             };
             links.add(feed, &clues, (|_| true, |_| None), Instant(0));

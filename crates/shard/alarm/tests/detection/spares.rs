@@ -119,11 +119,11 @@ fn a_busy_collectors_first_signs_count_by_half_if_all_of_its_routers_have_anothe
             clock_offset: 0,
             machine: Default::default(),
             numbers: [0; 2],
-            records: Vec::new(),
+            records: Default::default(),
             numbered: None,
             run: None,
-            series: Vec::new(),
-            singles: Vec::new(),
+            series: Default::default(),
+            singles: Default::default(),
             trail: Vec::new(),
         });
         detector.handle_time(START);
