@@ -6,6 +6,7 @@ mod encoding;
 pub(crate) mod plain;
 mod question;
 mod stored;
+mod wanted;
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ pub use encoding::MalformedSummary;
 pub use question::{Answer, Bounds, Breakdown, By, Findings, Key, Question, Scope};
 pub(crate) use question::{heaviest, sums};
 
+use self::wanted::Wanted;
 use crate::{Entry, LinkCounts, Sketch};
 
 /// Exact counts for every subnet, and bounds for every host.
@@ -49,9 +51,19 @@ impl Summary {
     /// The cells of a sketch: all, or only those that one question needs. It leaves out what no row has, which takes
     /// a sketch that was counted under another plan.
     pub fn of(plan: &Plan, sketch: &Sketch, only_for: Option<&Question>) -> Self {
+        let wanted = only_for.filter(|_| sketch.plan == plan.version).and_then(Wanted::by);
+        Self::of_some(plan, sketch, only_for, wanted)
+    }
+
+    /// The same, of no more than is `wanted` of a sketch that was counted under this plan.
+    fn of_some(plan: &Plan, sketch: &Sketch, only_for: Option<&Question>, wanted: Option<Wanted>) -> Self {
         let (mut cells, mut total) =
             (Vec::<Cell>::with_capacity(only_for.map_or(sketch.entries(), |_| 0)), Count::ZERO);
         sketch.for_each(|entry @ Entry { target, floor, lines, sum }| {
+            if wanted.as_ref().is_some_and(|it| !it.has(&entry)) {
+                total += sum;
+                return;
+            }
             let Some(row) = plan.customers.row_around(target) else {
                 return;
             };

@@ -1,12 +1,14 @@
 //! The breakdowns of a whole window that every dashboard asks for.
 //!
-//! They need no host and no floor, so one pass over the window's sum gives them, at a fraction of a summary's cost.
+//! Most need no host and no floor, so one pass over the window's sum gives them, at a fraction of a summary's cost. One by host needs
+//! a summary of only the subnets that list one.
 
-use floodwall_model::{Count, Plan, Protocol, Row, subnet_of};
+use floodwall_model::{ClassSet, Count, Plan, Protocol, Row, subnet_of};
 
 use super::answer::{classes_of, shortened};
 use super::question::sums;
-use super::{Bounds, Breakdown, By, Findings, Key, Question, Scope};
+use super::wanted::Wanted;
+use super::{Bounds, Breakdown, By, Findings, Key, Question, Scope, Summary};
 use crate::{Entry, Sketch};
 
 /// What [`super::Summary::find`] would find. `None` for any other question, and for a window that has a spray or was
@@ -19,7 +21,20 @@ pub(crate) fn find(window: &Sketch, question: &Question, plan: &Plan) -> Option<
     }
     let row_of = |entry: &Entry| plan.customers.row_around(entry.target);
     let rows = match by {
-        By::Host | By::Interface => return None,
+        By::Interface => return None,
+        By::Host => {
+            let (classes, mut covered, mut listed) = (classes_of(*protocol), Count::ZERO, Vec::new());
+            for_each_plain(window, |entry| {
+                covered += count_of(entry, classes);
+                listed.extend(entry.floor.is_none().then_some(entry.target));
+            })?;
+            let summary =
+                Summary::of_some(plan, window, Some(question), Some(Wanted::around(listed.into_iter())));
+            return Some(Findings {
+                covered: Bounds::exactly(covered),
+                ..summary.find(question, Some(plan))
+            });
+        }
         By::Subnet => sums_by(window, *protocol, |entry| Some(subnet_of(entry.target.addr())), Key::Network)?,
         By::Prefix => sums_by(window, *protocol, |entry| row_of(entry).map(|row| row.prefix), Key::Network)?,
         By::Customer => {
@@ -54,6 +69,11 @@ fn for_each_plain(window: &Sketch, mut each: impl FnMut(&Entry)) -> Option<()> {
     is_plain.then_some(())
 }
 
+fn count_of(entry: &Entry, classes: ClassSet) -> Count {
+    let wanted = entry.lines.iter().filter(|(class, _)| classes.contains(*class));
+    if classes == ClassSet::ALL { entry.sum } else { wanted.map(|(_, count)| *count).sum() }
+}
+
 fn sums_by<K: Ord>(
     window: &Sketch,
     protocol: Option<Protocol>,
@@ -62,8 +82,7 @@ fn sums_by<K: Ord>(
 ) -> Option<Vec<(Key, Bounds)>> {
     let (classes, mut runs) = (classes_of(protocol), Vec::<(K, Count)>::new());
     for_each_plain(window, |entry| {
-        let wanted = entry.lines.iter().filter(|(class, _)| classes.contains(*class));
-        let count = if protocol.is_none() { entry.sum } else { wanted.map(|(_, count)| *count).sum() };
+        let count = count_of(entry, classes);
         match (key_of(entry), runs.last_mut()) {
             (Some(key), Some((last, sum))) if key == *last => *sum += count,
             (key, _) => runs.extend(key.map(|key| (key, count))),
