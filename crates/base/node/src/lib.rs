@@ -28,7 +28,7 @@ pub use clock::{Arrivals, Clock};
 pub use disk::{ARCHIVE, Disk, DiskError, Image, Offloaded, ReopeningDatabase, guarded, is_guarded};
 pub use downlink::{Downlink, NodeHealth, Roster};
 pub use monitor::Monitor;
-pub use net::{Event, Frame, Inbox, Net, Peer, Stranger};
+pub use net::{Doorman, Event, Frame, Inbox, Net, Peer, Stranger};
 pub use pages::{Leaf, Pages};
 pub use plans::AwaitedPlans;
 pub use rules::{RuleChanges, RuleFeed, RuleSet};

@@ -33,6 +33,8 @@ pub struct Query {
 pub enum Request {
     /// The newest ended second for which the replica has heard from a collector.
     Latest,
+    /// The same, once that is this second or a later one. No answer need come otherwise.
+    Second(Epoch),
     /// A window's status and total. It costs a replica nothing.
     Standing(Epoch),
     /// The same, after telling the replica that the window is [`Backing::Replicated`] in this edition.

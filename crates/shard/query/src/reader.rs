@@ -1,12 +1,14 @@
 //! Decides which shards a period needs, and asks them.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use floodwall_model::{Epoch, ShardId, Time};
 use floodwall_sketch::{Answer, Question};
 use floodwall_wire::query::{Reply, Request};
 use futures_util::future::{join_all, try_join_all};
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use crate::view::Parts;
 use crate::{Aggregators, Approach, Error, Merit, Period, Replicas, View};
@@ -75,6 +77,18 @@ impl<A: Aggregators> Reader<A> {
             .min()
             .flatten()
             .ok_or_else(|| Error::Unavailable("a shard has not yet heard from any collector".into()))
+    }
+
+    /// The same once that is `epoch` or later, or else when some patience is over. The replicas announce it, so nothing is polled.
+    pub async fn await_second(&self, epoch: Epoch, patience: Duration) -> Result<Epoch, Error> {
+        let judge = |reply| if let Reply::Latest(it) = reply { Some((Merit::Enough, it)) } else { None };
+        let (shards, request) = (0..self.replicas.plans()?.at(epoch).shards, Request::Second(epoch));
+        let ask = |shard| self.replicas.ask(shard, &request, Approach::AllAtOnce, judge);
+        let answers = timeout(patience, try_join_all(shards.map(ask))).await.ok().and_then(Result::ok);
+        match answers.and_then(|all| all.into_iter().map(|answer| Some(answer?.0)).min()?) {
+            Some(latest) => Ok(latest),
+            None => self.latest_epoch().await,
+        }
     }
 
     /// The answer about that second. It exists, so a replica that denies it is out of step.

@@ -130,6 +130,7 @@ pub struct Mesh {
     pub admitted: watch::Sender<Option<Admitted>>,
     /// That plan's version, or zero.
     plan: AtomicU64,
+    pub(super) doorman: OnceLock<std::sync::Weak<dyn super::Doorman>>,
     pub(super) strangers: OnceLock<mpsc::Sender<Stranger>>,
     /// When each last called.
     outsiders: Mutex<BTreeMap<NodeName, Instant>>,
@@ -184,6 +185,7 @@ impl Mesh {
             connected: RwLock::default(),
             admitted: watch::Sender::default(),
             plan: AtomicU64::new(0),
+            doorman: OnceLock::new(),
             strangers: OnceLock::new(),
             outsiders: Mutex::default(),
             tasks: Some(JoinSet::new()).into(),
@@ -423,6 +425,7 @@ impl Mesh {
                 inbox: &self.inbox,
                 metrics: &self.metrics,
                 upgrades: &self.upgrades,
+                doorman: &self.doorman,
                 shares: self.shares.get(),
                 decodes_apart,
             };

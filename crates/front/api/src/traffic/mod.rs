@@ -26,6 +26,8 @@ use crate::cache::{Cache, Life};
 const SHARED: usize = 16;
 const SHARED_FOR: Life = Life::millis(100, 100);
 const EPOCH_SHARED_FOR: Life = Life::millis(20, 20);
+/// How long the shards get to begin reporting a second that has ended.
+const SECOND_WITHIN: Duration = Duration::from_millis(800);
 
 const SHAPES_WITHIN: Duration = Duration::from_secs(4);
 const SHAPES_EVERY: Duration = Duration::from_millis(100);
@@ -35,8 +37,9 @@ pub struct Traffic {
     reader: Reader<Shards>,
     /// Many clients poll the latest second for the same rows.
     latest: Cache<Breakdown, Result<View, Error>>,
-    /// Every feed of the dashboard waits for the next second.
     latest_epoch: Cache<(), Result<Epoch, Error>>,
+    /// Every feed of the dashboard waits for the next second.
+    awaited: Cache<Epoch, Result<Epoch, Error>>,
 }
 
 impl Traffic {
@@ -45,6 +48,7 @@ impl Traffic {
             reader: Reader::new(Shards(controller)),
             latest: Cache::new(SHARED, SHARED),
             latest_epoch: Cache::new(1, 1),
+            awaited: Cache::new(2, 2),
         })
     }
 
@@ -63,6 +67,20 @@ impl Traffic {
             async move { (traffic.reader.latest_epoch().await.map_err(Error::from), EPOCH_SHARED_FOR) }
         };
         self.latest_epoch.get(&(), load).await
+    }
+
+    /// The same, once that is `epoch` or the shards have had their time.
+    pub(crate) async fn await_second(self: &Arc<Self>, epoch: Epoch) -> Result<Epoch, Error> {
+        let load = |_| {
+            let traffic = self.clone();
+            async move {
+                (
+                    traffic.reader.await_second(epoch, SECOND_WITHIN).await.map_err(Error::from),
+                    EPOCH_SHARED_FOR,
+                )
+            }
+        };
+        self.awaited.get(&epoch, load).await
     }
 
     /// What a target's traffic looks like. The replicas ask their collectors first, which takes a moment.

@@ -1,6 +1,6 @@
 //! A replica's answers about recent windows.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_model::{Epoch, Missing};
 use floodwall_sketch::Snapshot;
@@ -93,6 +93,29 @@ impl Replica {
         } else {
             Reply::NotFound
         }
+    }
+
+    /// The windows that any controller may call complete on this replica's word alone, each with its version.
+    pub(crate) fn final_windows(&self) -> BTreeMap<Epoch, u64> {
+        let is_final = |(epoch, window): &(&Epoch, &Window)| {
+            window.is_agreed()
+                && window.backing == Backing::Confirmed
+                && self.shard < self.plans.at(**epoch).shards
+                && !self.siblings.uncopied().contains(epoch)
+        };
+        let ended = self.windows.ledgers.range(..=self.ticked.time.epoch()).filter(|_| self.is_caught_up());
+        ended.filter(is_final).map(|(epoch, window)| (*epoch, window.version)).collect()
+    }
+
+    /// One of those. If it is shown to anybody, say so before the next plans.
+    pub(crate) fn final_window(&mut self, epoch: Epoch) -> (Standing, Snapshot) {
+        (self.describe(epoch, &self.windows.ledgers[&epoch], Status::Complete), self.windows.snapshot(epoch))
+    }
+
+    pub(crate) fn handle_shown(&mut self, epochs: BTreeSet<Epoch>) {
+        epochs.into_iter().for_each(|epoch| {
+            _ = self.windows.ledgers.entry(epoch).and_modify(|it| it.was_shown_complete = true)
+        });
     }
 
     /// Who is silent now, as far as an open window's own lacks cannot say. Collectors have yet to speak of one that

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use floodwall_account::Account;
 use floodwall_alarm::Forwarder;
-use floodwall_fakes::{World, member};
+use floodwall_fakes::{Processor, World, member};
 use floodwall_model::{
     Action, Class, Count, Crossing, Epoch, Filter, Limit, Limits, Plan, Plans, Policy, Role, Row, Slack,
     Time, Volume,
@@ -244,11 +244,11 @@ impl Collector {
             clock_offset: 0,
             machine: Default::default(),
             numbers: [0; 2],
-            records: Vec::new(),
+            records: Default::default(),
             numbered: None,
             run: None,
-            series: Vec::new(),
-            singles: Vec::new(),
+            series: Default::default(),
+            singles: Default::default(),
             trail: Vec::new(),
         });
         self.forwarder.poll_alarms(self.env.clock.instant(), now, |shard, mut alarm| {
@@ -336,6 +336,8 @@ pub(crate) struct Shard {
     pub(crate) controller: Downlink,
     net: Net,
     pub(crate) clock: Clock,
+    /// Runs the replicas, but not their connections.
+    pub(crate) detection: Processor,
     answer: Option<Reply>,
     steps: tokio::time::Interval,
     incarnations: u64,
@@ -373,6 +375,7 @@ impl Shard {
             controller,
             net,
             clock,
+            detection: Processor::default(),
             answer: None,
             posted_answers: Vec::new(),
             steps,
@@ -401,7 +404,12 @@ impl Shard {
         let monitor = env.monitor.clone();
         self.replicas.insert(
             name,
-            (tokio::spawn(self.world.processor(name).run(floodwall_aggregator::run(env))), monitor),
+            (
+                tokio::spawn(
+                    self.world.processor(name).run(self.detection.run(floodwall_aggregator::run(env))),
+                ),
+                monitor,
+            ),
         );
     }
 

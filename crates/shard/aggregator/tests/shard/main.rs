@@ -4,6 +4,7 @@ mod awaited;
 mod catching_up;
 mod crowd;
 mod damage;
+mod desk;
 mod dual;
 mod evidence;
 mod harness;

@@ -7,7 +7,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
-use std::time::Duration;
 
 use floodwall_model::{Epoch, Time};
 use floodwall_sketch::Question;
@@ -23,9 +22,6 @@ use crate::{Api, Error};
 const KEPT_SECONDS: i64 = 120;
 /// An undisturbed window settles within this many seconds.
 const FOLLOWED: i64 = 4;
-/// How often, and how far apart, a tick asks again for a second that the shards have not yet begun to report.
-const RETRIES: u32 = 32;
-const RETRY_AFTER: Duration = Duration::from_millis(25);
 
 pub(super) struct Seconds {
     api: Api,
@@ -96,15 +92,7 @@ impl Seconds {
 
     async fn newest(&self) -> Result<Epoch, Error> {
         self.api.plan()?;
-        let ended = self.api.traffic.now().epoch() - 1;
-        for _ in 0..RETRIES {
-            let epoch = self.api.traffic.latest_epoch().await?;
-            if epoch >= ended {
-                return Ok(epoch);
-            }
-            sleep(RETRY_AFTER).await;
-        }
-        self.api.traffic.latest_epoch().await
+        self.api.traffic.await_second(self.api.traffic.now().epoch() - 1).await
     }
 
     async fn fill_in(&self) {
