@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use floodwall_exporters::{Exporters, Verdict};
 use floodwall_model::{Epoch, Instant, Plans, ShardId, Time};
-use floodwall_sketch::{Sample, Sketch, Sketchers};
+use floodwall_sketch::{Part, Sample, Sketch, Sketchers};
 use floodwall_wire::delta::{Attribution, Delta, Incarnation};
 
 use crate::apart::{Apart, SourceIndex};
@@ -21,21 +21,20 @@ const HEARTBEAT: Duration = Duration::from_millis(490);
 const BETWEEN_REVISIONS: Duration = Duration::from_millis(240);
 /// Replicas compare two collectors' parcels, and a handover loses the one that straddles it. So parcels are short.
 const BETWEEN_PARCELS: Duration = Duration::from_millis(90);
-/// A source that is kept apart has this many samples sketched at a time, which is under 1 MiB of them.
-const MOST_APART: usize = 16_384;
+/// A source that is kept apart has this many samples sketched at a time, which is about 1 MiB of them.
+const MOST_APART: usize = 65_536;
 
 /// What a source that is kept apart has brought since the last delta.
 struct Unparcelled {
-    exporter: IpAddr,
-    samples: Vec<Sample>,
+    part: Box<Part>,
+    samples: usize,
     sketches: Vec<(ShardId, Sketch)>,
 }
 
 impl Unparcelled {
-    fn sketch(&mut self, sketcher: &mut Sketchers) {
-        sketcher.add(self.exporter, &self.samples);
-        self.samples.clear();
-        self.sketches.extend(sketcher.take_all());
+    fn sketch(&mut self, sketchers: &mut Sketchers) {
+        self.samples = 0;
+        self.sketches.extend(sketchers.take_part(&mut self.part));
     }
 }
 
@@ -43,8 +42,9 @@ pub(crate) struct Counting {
     plans: Plans,
     common: Sketchers,
     unparcelled: BTreeMap<SourceIndex, Unparcelled>,
-    /// Serves all the sources that are kept apart in turn.
-    for_parcels: Sketchers,
+    /// Those of the last delta, for their memory.
+    #[expect(clippy::vec_box, reason = "they are large, and move often")]
+    spare_parts: Vec<Box<Part>>,
     streams: Streams,
     verdicts: BTreeMap<Epoch, Verdict>,
     attributions: Vec<(ShardId, Attribution)>,
@@ -59,7 +59,7 @@ impl Counting {
     pub(crate) fn new(plans: Plans, incarnation: Incarnation, first_window: Epoch, now: Instant) -> Self {
         Self {
             common: Sketchers::new(plans.clone()),
-            for_parcels: Sketchers::new(plans.clone()),
+            spare_parts: Vec::new(),
             plans,
             unparcelled: BTreeMap::new(),
             streams: Streams::new(incarnation, first_window),
@@ -74,7 +74,6 @@ impl Counting {
 
     pub(crate) fn set_plans(&mut self, plans: Plans) {
         self.common.set_plans(plans.clone());
-        self.for_parcels.set_plans(plans.clone());
         self.plans = plans;
     }
 
@@ -82,14 +81,15 @@ impl Counting {
     #[inline]
     pub(crate) fn add(&mut self, exporter: IpAddr, place: Option<SourceIndex>, samples: &[Sample]) {
         let Some(place) = place else { return self.common.add(exporter, samples) };
-        let unparcelled = self.unparcelled.entry(place).or_insert(Unparcelled {
-            exporter,
-            samples: Vec::new(),
+        let unparcelled = self.unparcelled.entry(place).or_insert_with(|| Unparcelled {
+            part: self.spare_parts.pop().unwrap_or_default(),
+            samples: 0,
             sketches: Vec::new(),
         });
-        unparcelled.samples.extend_from_slice(samples);
-        if unparcelled.samples.len() >= MOST_APART {
-            unparcelled.sketch(&mut self.for_parcels);
+        self.common.add_to_part(&mut unparcelled.part, exporter, samples);
+        unparcelled.samples += samples.len();
+        if unparcelled.samples >= MOST_APART {
+            unparcelled.sketch(&mut self.common);
         }
     }
 
@@ -143,9 +143,11 @@ impl Counting {
 
     fn fill_streams(&mut self, apart: &mut Apart, now: Instant) {
         let (streams, plans) = (&mut self.streams, &self.plans);
+        self.spare_parts.clear();
         let folded = apart.poll(now, self.common.oldest_held(), |place, parcel| {
             let sketches = self.unparcelled.remove(&place).map(|mut unparcelled| {
-                unparcelled.sketch(&mut self.for_parcels);
+                unparcelled.sketch(&mut self.common);
+                self.spare_parts.push(unparcelled.part);
                 unparcelled.sketches
             });
             streams.add_parcel(&parcel, sketches.unwrap_or_default(), plans);

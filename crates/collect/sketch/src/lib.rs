@@ -9,6 +9,7 @@ mod address;
 mod by_class;
 mod encoder;
 mod flows;
+mod held;
 mod links;
 mod log;
 mod peaks;
@@ -28,7 +29,7 @@ pub use peaks::{HELD_SECONDS, Peak, Peaks};
 pub use sample::{Sample, Treatment};
 pub use sketch::{Entry, Sketch, Writer};
 pub use sketcher::Sketcher;
-pub use sketchers::Sketchers;
+pub use sketchers::{Part, Sketchers};
 pub use snapshot::Snapshot;
 pub use summary::{
     Answer, Bounds, Breakdown, By, Cell, Findings, Key, Line, MalformedSummary, Question, Scope, Summary,

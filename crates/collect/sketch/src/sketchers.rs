@@ -11,6 +11,7 @@ use floodwall_model::{Class, Count, Epoch, LinkId, Plan, Plans, ShardId};
 use foldhash::HashMap;
 
 use crate::encoder::Encode;
+use crate::held::Held;
 use crate::links::ByProtocol;
 use crate::log::Log;
 use crate::{Sample, Sketch, Sketcher};
@@ -23,6 +24,10 @@ pub struct Sketchers {
     /// The digests of the routers' settings that those are from.
     digests: BTreeSet<u64>,
 }
+
+/// Traffic that is to be sketched by itself: that of the hosts, and that of the links.
+#[derive(Default)]
+pub struct Part(Held, Held);
 
 impl Sketchers {
     pub fn new(plans: Plans) -> Self {
@@ -60,19 +65,24 @@ impl Sketchers {
     /// Counts some samples of one router.
     #[inline]
     pub fn add(&mut self, exporter: IpAddr, samples: &[Sample]) {
-        self.hosts.add_all(samples.iter().map(|sample| (sample.dst, sample)));
-        if !self.routers.is_empty() {
-            self.add_to_links(exporter, samples);
+        self.hosts.add_with(|held| add_to_hosts(held, samples));
+        if let Some(numbers) = self.routers.get(&exporter) {
+            self.links.add_with(|held| add_to_links(held, numbers, samples));
         }
     }
 
-    #[inline(never)]
-    fn add_to_links(&mut self, exporter: IpAddr, samples: &[Sample]) {
-        let Some(numbers) = self.routers.get(&exporter) else { return };
-        self.links.add_all(samples.iter().filter_map(|sample| {
-            let number = numbers.get(&sample.shape.headers().interface.unwrap_or(0))?;
-            Some((Ipv4Addr::from_bits(*number).into(), sample))
-        }));
+    /// The same for a part, which takes memory until [`Self::take_part`].
+    #[inline]
+    pub fn add_to_part(&self, part: &mut Part, exporter: IpAddr, samples: &[Sample]) {
+        add_to_hosts(&mut part.0, samples);
+        if let Some(numbers) = self.routers.get(&exporter) {
+            add_to_links(&mut part.1, numbers, samples);
+        }
+    }
+
+    /// Sketches all of a part, which can then be used again.
+    pub fn take_part(&mut self, part: &mut Part) -> impl Iterator<Item = (ShardId, Sketch)> + use<> {
+        self.hosts.take_all_of(&mut part.0).into_iter().chain(self.links.take_all_of(&mut part.1))
     }
 
     /// See [`Sketcher::oldest_held`].
@@ -88,6 +98,19 @@ impl Sketchers {
     pub fn take_all(&mut self) -> impl Iterator<Item = (ShardId, Sketch)> + use<> {
         self.hosts.take_all().into_iter().chain(self.links.take_all())
     }
+}
+
+#[inline(never)]
+fn add_to_hosts(held: &mut Held, samples: &[Sample]) {
+    held.add_all(samples.iter().map(|sample| (sample.dst, sample)));
+}
+
+#[inline(never)]
+fn add_to_links(held: &mut Held, numbers: &HashMap<u32, u32>, samples: &[Sample]) {
+    held.add_all(samples.iter().filter_map(|sample| {
+        let number = numbers.get(&sample.shape.headers().interface.unwrap_or(0))?;
+        Some((Ipv4Addr::from_bits(*number).into(), sample))
+    }));
 }
 
 #[derive(Default)]

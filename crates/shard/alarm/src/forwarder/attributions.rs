@@ -13,10 +13,10 @@ use super::record::{DatagramOrigin, Record};
 use crate::SECOND;
 use crate::combiner::Combiner;
 
-/// Past so many sums, all are sent early.
-const MOST_SUMS: usize = 1 << 17;
+/// Past so many sums of a target, an exporter and a second, all are sent early.
+const MOST_SUMS: usize = 1 << 16;
 /// It is at least so many for each rule, or a storm's floods would each be attributed several times a second.
-const MOST_A_RULE: usize = 64;
+const MOST_A_RULE: usize = 32;
 /// Past so many exporters of one target, those that have been named are forgotten, and so named again.
 const MOST_NAMED: usize = 1 << 12;
 /// More rules than this are a storm.
@@ -84,9 +84,22 @@ impl Attributions {
         }
     }
 
+    /// Adds up the parts that each tick has made of a sum. Returns how many sums there are.
+    #[cold]
+    fn merge(&mut self) -> usize {
+        let mut parts = self.sums.extract(|_| true);
+        parts.sort_unstable_by_key(|(key, _)| (key.numbers, key.epoch));
+        for (key, [packets, bytes]) in parts {
+            let sum = self.sums.entry(key);
+            *sum = [sum[0] + packets, sum[1] + bytes];
+        }
+        self.sums.entries().len()
+    }
+
     /// Gives out the seconds up to `through`, each with its exporters' numbers.
     pub(super) fn poll(&mut self, through: Epoch, mut send: impl FnMut(IpNet, Epoch, &[(u32, Volume)])) {
-        let is_full = self.sums.entries().len() > MOST_SUMS.max(MOST_A_RULE * self.ruled.len());
+        let most = MOST_SUMS.max(MOST_A_RULE * self.ruled.len());
+        let is_full = self.sums.entries().len() > 2 * most && self.merge() > most;
         if through == std::mem::replace(&mut self.sent_through, through) && !is_full {
             return;
         }
@@ -139,6 +152,27 @@ mod tests {
     use floodwall_wire::alarm::Tag;
 
     use super::*;
+
+    #[test]
+    fn many_floods_through_many_routers_have_each_second_attributed_once_and_whole() {
+        let (mut attributions, mut sent) = (Attributions::default(), Vec::new());
+        let target = |nth: u32| IpNet::from(std::net::IpAddr::from(nth.to_be_bytes()));
+        let numbers = Vec::from_iter((0..500).map(|nth| attributions.open(target(nth))));
+        let record = Record { host: (), origin: 0, amounts: [1, 9], lag: 0, length: 0, tag: Tag(0) };
+        for arrived in 400..400 + 5 * 40 {
+            for (number, exporter) in itertools::iproduct!(&numbers, 0..7) {
+                attributions.add(
+                    *number,
+                    &record,
+                    &DatagramOrigin { exporter, rate: 1, arrived, ..Default::default() },
+                );
+            }
+            attributions.end_tick();
+            attributions.poll(arrived / 40 - 3, |_, epoch, shares| sent.push((epoch, shares.to_vec())));
+        }
+        let whole = Vec::from_iter((0..7).map(|exporter| (exporter, Volume { packets: 40, bytes: 360 })));
+        assert!(sent == vec![(10, whole); 500]);
+    }
 
     #[test]
     fn every_rise_is_sent_exactly_and_a_steady_flood_every_eighth_second() {
