@@ -13,12 +13,9 @@ pub(crate) trait Address: Copy + Ord + Hash + Default {
     const SUBNET_BITS: u8;
 
     fn ip(self) -> IpAddr;
-    /// Of an address of its family.
-    fn of(address: IpAddr) -> Self;
     /// The number of its /24 or /48.
     fn subnet(self) -> u64;
     fn first_of(subnet: u64) -> Self;
-    fn last_of_subnet(self) -> Self;
     /// The first address of its prefix of this length, which is at least one.
     fn truncated(self, len: u8) -> Self;
     /// Writes the bits below the subnet's.
@@ -31,30 +28,27 @@ impl Address for u32 {
     const BITS: u8 = 32;
     const SUBNET_BITS: u8 = 24;
 
+    #[inline]
     fn ip(self) -> IpAddr {
         Ipv4Addr::from_bits(self).into()
     }
 
-    fn of(address: IpAddr) -> Self {
-        if let IpAddr::V4(address) = address { address.to_bits() } else { Self::MAX }
-    }
-
+    #[inline]
     fn subnet(self) -> u64 {
         (self >> 8).into()
     }
 
+    #[inline]
     fn first_of(subnet: u64) -> Self {
         (subnet as u32) << 8
     }
 
-    fn last_of_subnet(self) -> Self {
-        self | 0xff
-    }
-
+    #[inline]
     fn truncated(self, len: u8) -> Self {
         self & Self::MAX << (32 - len)
     }
 
+    #[inline]
     fn put_host(self, out: &mut Vec<u8>) {
         out.push(self as u8);
     }
@@ -79,31 +73,28 @@ impl Address for V6 {
     const BITS: u8 = 128;
     const SUBNET_BITS: u8 = 48;
 
-    fn of(address: IpAddr) -> Self {
-        if let IpAddr::V6(address) = address { address } else { Ipv6Addr::from_bits(u128::MAX) }.into()
-    }
-
+    #[inline]
     fn ip(self) -> IpAddr {
         Ipv6Addr::from_bits(u128::from(self.0) << 64 | u128::from(self.1)).into()
     }
 
+    #[inline]
     fn subnet(self) -> u64 {
         self.0 >> 16
     }
 
+    #[inline]
     fn first_of(subnet: u64) -> Self {
         Self(subnet << 16, 0)
     }
 
-    fn last_of_subnet(self) -> Self {
-        Self(self.0 | 0xffff, u64::MAX)
-    }
-
+    #[inline]
     fn truncated(self, len: u8) -> Self {
         let mask = u128::MAX << (128 - len);
         Self(self.0 & (mask >> 64) as u64, self.1 & mask as u64)
     }
 
+    #[inline]
     fn put_host(self, out: &mut Vec<u8>) {
         put(out, self.0 & 0xffff);
         put(out, self.1);

@@ -1,7 +1,7 @@
 //! Turns a log into a sketch for each shard.
 //!
 //! Sorting by address brings each subnet's pieces together, and each host's. So there is no table to miss the cache
-//! on or for a spray to fill, and the plan is consulted once for a subnet and not for a record.
+//! on or for a spray to fill, and the plan is consulted in the order of its addresses.
 
 use std::hint::select_unpredictable;
 use std::ops::Range;
@@ -31,6 +31,8 @@ pub struct Encoder {
     /// Of the plan that was last used.
     routes: Option<Routes>,
     sorting: Log,
+    /// That of each piece of the log in hand, for IPv4 and IPv6.
+    found: [Vec<Route>; 2],
     writers: Vec<Writer>,
 }
 
@@ -47,15 +49,18 @@ impl Encode for Encoder {
         let routes = self.routes.get_or_insert_with(|| Routes::of(plan));
         routes.follow(plan);
         log.sort(&mut self.sorting);
-        let total = owned(&log.v4, &log.large, routes) + owned(&log.v6, &log.large, routes);
+        let [v4, v6] = &mut self.found;
+        routes.find(&log.v4, v4);
+        routes.find(&log.v6, v6);
+        let total = owned(&log.v4, &log.large, v4) + owned(&log.v6, &log.large, v6);
         let allowance = unspent + total.map(|amount| amount / COLLECTOR_BOUND);
 
         self.writers.resize_with(plan.shards.into(), Writer::default);
         let units = log.units();
         self.writers.iter_mut().for_each(|writer| writer.set_units(units));
         let pass = Pass { large: &log.large, floor: allowance.map(spend) };
-        pass.write(&log.v4, routes, &mut self.writers);
-        pass.write(&log.v6, routes, &mut self.writers);
+        pass.write(&log.v4, v4, &mut self.writers);
+        pass.write(&log.v6, v6, &mut self.writers);
 
         let spent = self.writers.iter().fold(Count::ZERO, |most, writer| most.zip(writer.floor(), u64::max));
         for (shard, writer) in (0..).zip(&mut self.writers).filter(|(_, writer)| !writer.is_empty()) {
@@ -65,27 +70,10 @@ impl Encode for Encoder {
     }
 }
 
-/// The sum of the sorted pieces that are for customers.
-fn owned<A: Address>(mut pieces: &[(A, Piece)], large: &[Count], routes: &Routes) -> Count {
-    let mut total = Count::ZERO;
-    while let Some(&(host, _)) = pieces.first() {
-        let route = routes.at(host);
-        let (run, rest) = pieces.split_at(through(pieces, route.last));
-        if route.shard.is_some() {
-            total += run.iter().map(|(_, piece)| piece.count(large)).sum();
-        }
-        pieces = rest;
-    }
-    total
-}
-
-/// How many of some sorted pieces are for addresses up to `last`. It costs the logarithm of the answer.
-fn through<A: Address>(pieces: &[(A, Piece)], last: A) -> usize {
-    let mut reach = 2;
-    while pieces.get(reach).is_some_and(|(host, _)| *host <= last) {
-        reach *= 4;
-    }
-    pieces[..reach.min(pieces.len())].partition_point(|(host, _)| *host <= last)
+/// The sum of the pieces that are for customers.
+fn owned<A>(pieces: &[(A, Piece)], large: &[Count], routes: &[Route]) -> Count {
+    let own = pieces.iter().zip(routes).filter(|(_, route)| route.is_some());
+    own.map(|((_, piece), _)| piece.count(large)).sum()
 }
 
 /// The unlisted hosts of one row in one subnet.
@@ -113,58 +101,64 @@ struct Pass<'a> {
 
 impl Pass<'_> {
     /// The row that is at least as wide as a subnet has one counter there, however many narrower rows cut it up.
-    fn write<A: Address>(self, mut pieces: &[(A, Piece)], routes: &Routes, writers: &mut [Writer]) {
+    fn write<A: Address>(self, pieces: &[(A, Piece)], routes: &[Route], writers: &mut [Writer]) {
         let (mut wide, mut narrow, mut listed) = <(Counter, Counter, ByClass)>::default();
-        while let Some(&(first, _)) = pieces.first() {
-            let (end, mut wide_shard) = (first.last_of_subnet(), None);
-            while let Some(&(host, _)) = pieces.first().filter(|(host, _)| *host <= end) {
-                let Route { last, shard, prefix_len } = routes.at(host);
-                let Some(shard) = shard.map(usize::from) else {
-                    pieces = &pieces[through(pieces, last)..];
+        let mut next = 0;
+        while let Some(&(first, _)) = pieces.get(next) {
+            let (subnet, mut wide_shard) = (first.subnet(), None);
+            while let Some(&(host, _)) = pieces.get(next).filter(|(host, _)| host.subnet() == subnet) {
+                let Some((shard, narrow_len)) = routes[next] else {
+                    next += 1;
                     continue;
                 };
-                let is_narrow = prefix_len > A::SUBNET_BITS;
-                let counter = if is_narrow { &mut narrow } else { &mut wide };
-                while let Some(heavy) = self.count(&mut pieces, last.min(end), counter) {
-                    let (own, rest) = pieces.split_at(through(pieces, heavy));
-                    own.iter().for_each(|(_, piece)| listed.add(piece.class(), piece.count(self.large)));
-                    writers[shard].push(
-                        Key { address: heavy, len: Key::<A>::LISTED },
-                        Count::ZERO,
-                        listed.drain(),
-                    );
-                    pieces = rest;
+                let (writer, is_narrow) = (&mut writers[usize::from(shard)], narrow_len > 0);
+                let (counter, len) =
+                    if is_narrow { (&mut narrow, narrow_len) } else { (&mut wide, A::SUBNET_BITS) };
+                let (key, route) = (Key { address: host.truncated(len), len }, routes[next]);
+                let own = |place: usize| {
+                    let is_own = |(host, _): &&(A, Piece)| {
+                        (host.truncated(len) == key.address) & (routes[place] == route)
+                    };
+                    pieces.get(place).filter(is_own).copied()
+                };
+                while let Some(heavy) = self.count(own, &mut next, counter) {
+                    while let Some((_, piece)) = pieces.get(next).filter(|(host, _)| *host == heavy) {
+                        listed.add(piece.class(), piece.count(self.large));
+                        next += 1;
+                    }
+                    writer.push(Key { address: heavy, len: Key::<A>::LISTED }, Count::ZERO, listed.drain());
                 }
                 if is_narrow {
-                    narrow.write(
-                        Key { address: host.truncated(prefix_len), len: prefix_len },
-                        &mut writers[shard],
-                    );
+                    narrow.write(key, writer);
                 } else {
-                    wide_shard = Some(shard);
+                    wide_shard = Some(usize::from(shard));
                 }
             }
             if let Some(shard) = wide_shard {
-                wide.write(
-                    Key { address: A::first_of(first.subnet()), len: A::SUBNET_BITS },
-                    &mut writers[shard],
-                );
+                wide.write(Key { address: A::first_of(subnet), len: A::SUBNET_BITS }, &mut writers[shard]);
             }
         }
     }
 
-    /// Moves pieces into a counter, through those of `last`. It stops before a host that must be listed, and returns it.
-    /// No processor could predict where one host's pieces end, so this has no branch for that.
+    /// Moves pieces into a counter from the `next` on, as long as they are its `own`. It stops before a host that must be listed,
+    /// and returns it. No processor could predict where one host's pieces end, so this has no branch for that.
     #[inline(always)]
-    fn count<A: Address>(self, pieces: &mut &[(A, Piece)], last: A, counter: &mut Counter) -> Option<A> {
-        let (all, mut taken, mut heavy) = (*pieces, 0, None);
+    fn count<A: Address>(
+        self,
+        own: impl Fn(usize) -> Option<(A, Piece)>,
+        next: &mut usize,
+        counter: &mut Counter,
+    ) -> Option<A> {
+        let (first, mut taken, mut heavy) = (*next, *next, None);
         let (mut before, mut of_host, mut most) = (A::default(), Count::ZERO, counter.most);
-        while let Some(&(host, piece)) = all.get(taken).filter(|(host, _)| *host <= last) {
+        while let Some((host, piece)) = own(taken) {
             let (count, goes_on) = (piece.count(self.large), std::mem::replace(&mut before, host) == host);
             most = most.zip(of_host, |most, ended| most.max(select_unpredictable(goes_on, 0, ended)));
             of_host = of_host.map(|amount| select_unpredictable(goes_on, amount, 0)) + count;
             if !of_host.within(self.floor) {
-                for (_, piece) in all[..taken].iter().rev().take_while(|(earlier, _)| *earlier == host) {
+                for (_, piece) in
+                    (first..taken).rev().map_while(&own).take_while(|(earlier, _)| *earlier == host)
+                {
                     counter.by_class.remove(piece.class(), piece.count(self.large));
                     taken -= 1;
                 }
@@ -174,7 +168,7 @@ impl Pass<'_> {
             counter.by_class.add(piece.class(), count);
             taken += 1;
         }
-        (*pieces, counter.most) = (&all[taken..], most.zip(of_host, u64::max));
+        (*next, counter.most) = (taken, most.zip(of_host, u64::max));
         heavy
     }
 }

@@ -1,31 +1,21 @@
 //! The shard of every address.
 
-use std::net::IpAddr;
-
 use floodwall_model::{Entry, Place, Plan, Ranges, ShardId};
-use ipnet::IpNet;
 
 use crate::address::Address;
 
-/// A run of addresses that have one shard, or no row. Within a subnet they have one row too.
-#[derive(Clone, Copy)]
-pub(crate) struct Route<A> {
-    pub(crate) last: A,
-    /// `None` if no customer has them.
-    pub(crate) shard: Option<ShardId>,
-    /// Of their row, if that is narrower than a subnet.
-    pub(crate) prefix_len: u8,
-}
+/// Addresses are looked up this many at a time, so that their cache misses overlap.
+const BATCH: usize = 256;
 
-/// A shard, and the length of a row that is narrower than a subnet.
-type Value = Option<(ShardId, u8)>;
+/// A shard, and the length of a row that is narrower than a subnet, or else zero. `None` if no customer has the address.
+pub(crate) type Route = Option<(ShardId, u8)>;
 
 pub(crate) struct Routes {
     plan: Plan,
-    all: Ranges<Value>,
+    all: Ranges<Route>,
 }
 
-fn value(row: &Entry, _: &Place, shard: ShardId) -> Value {
+fn value(row: &Entry, _: &Place, shard: ShardId) -> Route {
     let (length, subnet) =
         (row.prefix.prefix_len(), floodwall_model::subnet_of(row.prefix.addr()).prefix_len());
     Some((shard, if length > subnet { length } else { 0 }))
@@ -44,13 +34,14 @@ impl Routes {
         }
     }
 
-    #[inline]
-    pub(crate) fn at<A: Address>(&self, host: A) -> Route<A> {
-        let (value, mut last): (_, IpAddr) = self.all.span(host.ip());
-        let prefix_len = value.map_or(0, |(_, length)| length);
-        if prefix_len > 0 {
-            last = last.min(IpNet::new_assert(host.ip(), prefix_len).broadcast());
+    /// Replaces `routes` with that of each item.
+    #[inline(never)]
+    pub(crate) fn find<A: Address, T>(&self, items: &[(A, T)], routes: &mut Vec<Route>) {
+        let mut found = Vec::with_capacity(BATCH);
+        routes.clear();
+        for items in items.chunks(BATCH) {
+            self.all.find(items, |(host, _)| host.ip(), &mut found);
+            routes.extend(found.iter().map(|(route, _)| *route));
         }
-        Route { last: A::of(last), shard: value.map(|(shard, _)| shard), prefix_len }
     }
 }

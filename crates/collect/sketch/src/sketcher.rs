@@ -123,9 +123,9 @@ impl<E: Encode> Sketcher<E> {
     /// Sketches all of some traffic that has been held apart. It has no share in what the rest has left of the error bound.
     pub(crate) fn take_all_of(&mut self, held: &mut Held) -> Vec<(ShardId, Sketch)> {
         std::mem::swap(&mut self.held, held);
-        let unspent = std::mem::take(&mut self.unspent);
+        let own = (std::mem::take(&mut self.unspent), std::mem::take(&mut self.ready));
         let sketches = self.take_all();
-        self.unspent = unspent;
+        (self.unspent, self.ready) = own;
         std::mem::swap(&mut self.held, held);
         sketches
     }
