@@ -164,7 +164,14 @@ impl Selector {
             return all;
         }
         let holds = |class: &Class| Self::for_classes((*class).into()).any(|it| it.holds(self));
-        all.without(self.protocol.plain().into()).iter().find(holds).map_or(all, ClassSet::from)
+        let may_hold = |class: &Class| {
+            self.fragment || self.tcp_flags.is_some() || class.matched_port() == self.src_port.map(|it| it.0)
+        };
+        all.without(self.protocol.plain().into())
+            .iter()
+            .filter(may_hold)
+            .find(holds)
+            .map_or(all, ClassSet::from)
     }
 
     /// The selectors, with no packet in common, that hit what an edge drops for these classes.

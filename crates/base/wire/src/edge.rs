@@ -20,7 +20,7 @@ pub struct EdgeReport {
     pub lacks: Lacks,
     /// Set in the first report after a second has ended.
     pub drops: Option<Drops>,
-    /// `drops` has only what bears on provisional filters, and all of it goes through a replica.
+    /// `drops` has no lines, and lists only `orphans` as uncounted. All of it goes through a replica.
     pub are_drops_shared: bool,
     /// Why the edge does not hold what it should.
     pub trouble: Option<String>,

@@ -40,6 +40,8 @@ pub struct Line {
     pub edges: Places,
     /// The oldest rule set with which one of them ended the second.
     pub version: u64,
+    /// One of them had the filter ahead of its commit.
+    pub is_provisional: bool,
     /// One of them had no room for the rule's fingerprint.
     pub was_coarse: bool,
     /// Each scope's sum, and how many counters are in it.
@@ -69,6 +71,10 @@ impl Places {
             self.0.resize(place / 64 + 1, 0);
         }
         self.0[place / 64] |= 1 << (place % 64);
+    }
+
+    pub fn count(&self) -> u32 {
+        self.0.iter().map(|word| word.count_ones()).sum()
     }
 
     pub fn contains(&self, place: usize) -> bool {

@@ -35,6 +35,7 @@ impl Adder {
             let line = self.line(Subject { target, rule: Some(total.rule), is_exported, is_kernels }, drops);
             if !dropped.counters.is_empty() {
                 line.edges.insert(place);
+                line.is_provisional |= dropped.is_provisional;
                 line.was_coarse |= drops.coarse.binary_search(&target).is_ok();
             }
             for counter in &dropped.counters {
@@ -61,7 +62,15 @@ impl Adder {
             let entry = self.lines.entry(of);
             self.next = entry.index();
             let (edges, counters, totals) = Default::default();
-            entry.or_insert(Line { of, edges, version, was_coarse: false, counters, totals });
+            entry.or_insert(Line {
+                of,
+                edges,
+                version,
+                is_provisional: false,
+                was_coarse: false,
+                counters,
+                totals,
+            });
         }
         let line = &mut self.lines[self.next];
         (line.version, self.next) = (line.version.min(version), self.next + 1);

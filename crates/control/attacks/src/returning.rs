@@ -45,8 +45,9 @@ pub(crate) async fn catch_up(attacks: &Attacks) -> BTreeMap<NodeName, Time> {
             attacks.has_lost.store(false, Relaxed);
             under_way.clear();
         }
-        // Until then it does not know who the others are.
-        if attacks.controller.plans().is_none() {
+        // Until it has caught up with the log, it knows of the others only from its files, and of no restore.
+        let knows_log = attacks.controller.plans().is_some();
+        if !knows_log && !attacks.controller.has_true_time() {
             continue;
         }
         let Some((is_new, copied_to)) =
@@ -55,6 +56,9 @@ pub(crate) async fn catch_up(attacks: &Attacks) -> BTreeMap<NodeName, Time> {
             sleep(10 * LISTEN_EVERY).await;
             continue;
         };
+        if !knows_log && !is_new {
+            continue;
+        }
         let peers = attacks.peers();
         under_way.retain(|peer, _| peers.contains(peer));
         if under_way.len() < peers.len() {
@@ -75,7 +79,9 @@ pub(crate) async fn catch_up(attacks: &Attacks) -> BTreeMap<NodeName, Time> {
                 heard += usize::from(recent.run(attacks, peer, || {}).await.is_some());
             }
         }
-        let serve_meanwhile = || _ = attacks.may_serve.fetch_or(is_enough(heard), Relaxed);
+        let are_peers_known = || attacks.controller.plans().is_some() && attacks.peers() == peers;
+        let serve_meanwhile =
+            || _ = attacks.may_serve.fetch_or(is_enough(heard) && are_peers_known(), Relaxed);
         let (mut copied, mut awaited) = (BTreeMap::new(), Vec::new());
         for (peer, Progress { began_at, recent, rest }) in &mut under_way {
             if recent.as_ref().is_none_or(Pass::is_over)
@@ -86,7 +92,7 @@ pub(crate) async fn catch_up(attacks: &Attacks) -> BTreeMap<NodeName, Time> {
                 awaited.push(peer);
             }
         }
-        if attacks.has_lost.load(Relaxed) {
+        if attacks.has_lost.load(Relaxed) || !are_peers_known() {
             continue;
         }
         if is_enough(peers.len() - awaited.len())

@@ -412,6 +412,9 @@ impl Driver {
                 self.take_evidence(replica, evidence)
             }
             Event::Message(peer, Message::Assent(message)) => {
+                if self.followed.as_ref() == Some(&peer.name) {
+                    self.publisher.handle_leader_heard(now);
+                }
                 let own = self.caught_up.then(|| handle.0.state.borrow().reached());
                 match handle.authority().handle_message(peer.name.clone(), message, own, now) {
                     Some(answer) => _ = net.send(&peer.name, &Message::Assent(answer)),
@@ -453,6 +456,7 @@ impl Driver {
                 if !others.is_empty() {
                     net.broadcast(others, &Message::Sum(sum.clone()));
                 }
+                self.decide(|decider, context| decider.handle_sum(&sum, context));
                 self.accountant.send(Input::Sum(sum));
             }
             Event::Up(_) | Event::Message(..) => {}

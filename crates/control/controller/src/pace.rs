@@ -28,6 +28,8 @@ const HOLD: Duration = Duration::from_micros(200);
 const FOLLOWER_GAP: Duration = Duration::from_micros(1500);
 /// For each node: how much longer it holds one that the leader has sent. The leader may have stopped half way.
 const PATIENCE: Duration = Duration::from_micros(400);
+/// It has not if it is still speaking, which it does ten times a second. From 100 edges on, it is then held as among 400.
+const SPEAKING_FOR: Duration = Duration::from_millis(200);
 /// For each node: the time that one provisional filter uses up. With 400 edges that is 500 filters a second.
 const FILTER_COST: Duration = Duration::from_micros(5);
 /// The most of that time that can be saved up, and the least that is worth a write.
@@ -54,6 +56,8 @@ pub(crate) struct Pace {
     stand_in_until: Instant,
     /// Until then, the leader is taken to be too slow.
     slow_until: Instant,
+    /// Until then, it is taken to be running.
+    speaking_until: Instant,
     /// The time until then has been used up by provisional filters.
     spent_until: Option<Instant>,
 }
@@ -122,9 +126,17 @@ impl Pace {
         self.slow_until = now;
     }
 
+    pub(crate) fn handle_leader_heard(&mut self, now: Instant) {
+        self.speaking_until = now + SPEAKING_FOR;
+    }
+
     /// How much longer than other filters the controller holds one that the leader has sent.
     pub(crate) fn patience(&self, follows: bool, now: Instant) -> Duration {
-        if self.holds(follows, now) { PATIENCE * self.nodes } else { Duration::ZERO }
+        match self.holds(follows, now) {
+            true if now < self.speaking_until => (PATIENCE * self.nodes).max(self.calm_gap * 2 / 5),
+            true => PATIENCE * self.nodes,
+            false => Duration::ZERO,
+        }
     }
 
     /// Whether the controller leaves new filters to the leader.
@@ -173,6 +185,14 @@ mod tests {
             }
             assert!(in_two_seconds.contains(&sent), "{sent} to {edges} edges");
         }
+    }
+
+    #[test]
+    fn a_follower_holds_what_the_leader_has_sent_for_longer_only_while_that_still_speaks() {
+        let mut pace = Pace { calm_gap: Duration::from_millis(400), ..Pace::default() };
+        pace.set_nodes(100);
+        pace.handle_leader_heard(Instant(0));
+        assert_eq!([199, 200].map(|ms| pace.patience(true, Instant(ms * 1000)).as_millis()), [160, 40]);
     }
 
     #[test]

@@ -52,6 +52,10 @@ impl Publisher {
         self.edges.handle_leader_sent(now);
     }
 
+    pub(crate) fn handle_leader_heard(&mut self, now: Instant) {
+        self.edges.handle_leader_heard(now);
+    }
+
     /// `follows` is set if another controller leads.
     pub(crate) fn poll(
         &mut self,

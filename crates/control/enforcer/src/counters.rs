@@ -19,7 +19,7 @@ use crate::provisional::ByTarget;
 use crate::wanted::Wanted;
 
 /// The totals that all edges together give the controllers in a second. Beyond that they take turns, which are up to so long.
-const TOTALS_A_SECOND: usize = 100_000;
+const TOTALS_A_SECOND: usize = 25_000;
 const LONGEST_TURN: usize = 32;
 
 /// One filter's counters.

@@ -9,6 +9,7 @@ use floodwall_model::{Abilities, Epoch, Instant, NodeName, Plan, Role, Time, Vol
 use floodwall_wire::edge::{EdgeReport, INSTALLATIONS, Lacks};
 use ipnet::IpNet;
 
+use crate::summed::Summed;
 use crate::{Context, Ledger, Rule};
 
 /// An enforcer reports every second; after this long it is taken to be out of reach.
@@ -30,6 +31,8 @@ pub(crate) struct Edge {
     reported: BTreeSet<Epoch>,
     /// The drops in its last report for targets that had no rule yet.
     pub(crate) dropped_ahead: BTreeMap<IpNet, Volume>,
+    /// The same, while its drops go through a replica.
+    pub(crate) summed: Option<Summed>,
     pub(crate) trouble: Option<String>,
     room_for: Option<u32>,
     pub(crate) parts: Vec<floodwall_wire::edge::Part>,
@@ -60,12 +63,18 @@ impl Edge {
         }
         self.installed.drain(..self.installed.len().saturating_sub(INSTALLATIONS));
         if let Some(drops) = &report.drops {
+            self.summed.take_if(|_| !report.are_drops_shared);
             self.reported.insert(drops.epoch);
             let kept = drops.epoch.saturating_sub(KEPT_SECONDS)..=drops.epoch;
             while self.reported.first().is_some_and(|epoch| !kept.contains(epoch)) {
                 self.reported.pop_first();
             }
         }
+    }
+
+    /// What it last dropped in a second for a target that had no rule yet.
+    pub(crate) fn dropped_ahead(&self, target: IpNet) -> Option<Volume> {
+        self.dropped_ahead.get(&target).copied().or_else(|| self.summed.as_ref()?.dropped_ahead(target))
     }
 
     fn follow_lacks(&mut self, lacks: &Lacks, Context { ledger, now, .. }: Context<'_>) {
@@ -185,7 +194,7 @@ impl Edges {
     /// What the edges in reach last dropped in a second for a target that has no rule.
     pub(crate) fn dropped_ahead(&self, target: IpNet, now: Instant) -> Volume {
         let in_reach = self.by_name.values().filter(|edge| edge.is_reachable(now));
-        in_reach.filter_map(|edge| edge.dropped_ahead.get(&target).copied()).sum()
+        in_reach.filter_map(|edge| edge.dropped_ahead(target)).sum()
     }
 
     /// The version that every edge has. With no edges, that is none.
@@ -212,6 +221,6 @@ impl Edges {
     }
 
     pub(crate) fn forget_seconds(&mut self) {
-        self.by_name.values_mut().for_each(|edge| edge.reported.clear());
+        self.by_name.values_mut().for_each(|edge| (edge.reported, edge.summed) = Default::default());
     }
 }

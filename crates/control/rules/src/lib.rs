@@ -32,6 +32,7 @@ mod sight;
 mod sightings;
 mod spans;
 mod storm;
+mod summed;
 mod verdict;
 mod view;
 mod warnings;

@@ -117,7 +117,7 @@ impl Decider {
                     met_in.map_or(self.since > *had_filter.start(), |last| had_filter.contains(&last));
                 edge.is_some_and(|edge| {
                     !(now - SLACK..=now).any(|epoch| edge.has_reported(epoch))
-                        && (was_near || edge.dropped_ahead.contains_key(&warrant.target))
+                        && (was_near || edge.dropped_ahead(warrant.target).is_some())
                 })
             })
     }

@@ -89,7 +89,7 @@ impl Run {
     async fn play(&mut self, mut faults: impl FnMut(&mut Cluster, i64)) -> Epoch {
         let (start, mut lag) = (floodwall_model::Time::start_of(self.seconds.start), 0);
         sleep(Duration::from_millis(start.ms_since(self.cluster.world.now()) as u64)).await;
-        for tenth in 0..10 * (SECONDS + 25) {
+        for tenth in 0..10 * (SECONDS + 35) {
             let epoch = self.seconds.start + tenth / 10;
             if self.seconds.contains(&epoch) {
                 faults(&mut self.cluster, tenth);

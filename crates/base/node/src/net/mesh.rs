@@ -31,6 +31,8 @@ use crate::{Monitor, Upgrades};
 const RETRY: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(200));
 /// The time between calls to a node that would not have the connection. Each such attempt costs a handshake.
 const RETRY_REFUSED: Duration = Duration::from_millis(500);
+/// A replica has hundreds of edges, whose handshakes share a thread with its alarms. Their pauses double up to this.
+const RETRY_ASIDE: Duration = Duration::from_secs(5);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
 /// Greets an enforcer that is no member, and is followed by the version of the plan that says so. One that was away
 /// while it was retired would otherwise keep its filters for good.
@@ -501,7 +503,9 @@ impl Mesh {
     async fn dial_until_welcome(&self, member: &Member) -> Verified {
         let configured = self.configured.iter().find(|configured| configured.name == member.name);
         let mut addresses = [&member.peer, &configured.unwrap_or(member).peer];
-        let (mut pause, mut warned) = (RETRY.0, false);
+        let is_aside = is_aside(self.me.role, member.role);
+        let (mut pause, longest) = if is_aside { (RETRY_REFUSED, RETRY_ASIDE) } else { RETRY };
+        let mut warned = false;
         loop {
             let began = Instant::now();
             let error = match timeout(DIAL_TIMEOUT, self.dial_once(member, addresses[0])).await {
@@ -509,14 +513,14 @@ impl Mesh {
                 Ok(Err(error)) => error,
                 Err(elapsed) => elapsed.into(),
             };
-            let refused =
-                matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied);
+            let refused = !is_aside
+                && matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied);
             // Peers that start together refuse each other for a moment, which is not worth a line.
-            if (refused || pause == RETRY.1) && !std::mem::replace(&mut warned, true) {
+            if (refused || pause == longest) && !std::mem::replace(&mut warned, true) {
                 tracing::warn!(peer = &*member.name, address = addresses[0], %error, "cannot connect; still trying");
             }
             sleep(if refused { RETRY_REFUSED.saturating_sub(began.elapsed()) } else { pause }).await;
-            pause = (pause * 2).min(RETRY.1);
+            pause = (pause * 2).min(longest);
             addresses.reverse();
         }
     }

@@ -77,7 +77,7 @@ async fn among_thousands_of_edges_totals_take_turns_and_each_ends_exact() {
     }
     // Half of them end in mid-flood, and cannot wait for a turn.
     rig.install(2, &filters[..125]).await;
-    wait_ms(10_000).await;
+    wait_ms(33_000).await;
     let reports = rig.reports.lock().unwrap();
     let lines = Vec::from_iter(reports.iter().flat_map(|it| &it.drops).flat_map(|it| &it.filters));
     assert!(lines.iter().filter(|it| it.total.volume != Volume::ZERO).count() < lines.len() / 4);

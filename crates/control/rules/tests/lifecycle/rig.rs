@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodwall_account::Account;
+use floodwall_account::{Account, Adder};
 use floodwall_model::*;
 use floodwall_rules::*;
 use floodwall_wire::drops::{Counter, Dropped, Drops, Scope, Total, order_mark, rule_mark};
@@ -614,6 +614,18 @@ impl Rig {
             edge,
             &EdgeReport { drops: self.provisional_drops(net(target), LIMIT), ..EdgeReport::default() },
         );
+    }
+
+    /// The same from several edges, by way of a replica.
+    pub(crate) fn sum_provisional_drops(&mut self, edges: &[&str], target: &str) {
+        let (drops, mut adder) = (self.provisional_drops(net(target), LIMIT).unwrap(), Adder::default());
+        for edge in edges {
+            adder.add(&(*edge).into(), &drops);
+            let report =
+                EdgeReport { drops: Some(drops.head()), are_drops_shared: true, ..EdgeReport::default() };
+            self.decider.handle_edge(&(*edge).into(), &report, context!(self));
+        }
+        self.decider.handle_sum(&adder.finish(), context!(self));
     }
 
     /// An edge connects, and says nothing yet of what it holds.

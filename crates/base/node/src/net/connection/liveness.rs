@@ -17,11 +17,11 @@ const SUSPECT_AFTER: u64 = 3;
 
 /// After how many ticks of sending nothing a node sends a keepalive. Pings and heartbeats come sooner, and so does an
 /// enforcer's report each second, so only the connections between replicas and to enforcers usually need one.
-/// A replica has nothing to say to an enforcer, and no block waits for their connection.
+/// No block waits for the connection between an enforcer and a replica.
 fn keepalive_ticks(from: Role, to: Role) -> u64 {
     match (from, to) {
+        (Role::Aggregator, Role::Enforcer) | (Role::Enforcer, Role::Aggregator) => 10,
         (Role::Enforcer, _) => 5,
-        (Role::Aggregator, Role::Enforcer) => 10,
         _ => 3,
     }
 }
