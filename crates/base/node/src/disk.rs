@@ -25,6 +25,9 @@ pub const ARCHIVE: &str = "minutes";
 /// The page cache of each database. The kernel caches the file as well, and redb's default is 1 GiB.
 const CACHE_BYTES: usize = 4 << 20;
 
+/// The same for an enforcer's rules, which are read only as it starts.
+const RULES_CACHE: (&str, usize) = ("rules", 128 << 10);
+
 /// Turns a database's tables into today's.
 pub type Step = fn(&WriteTransaction) -> Result<(), redb::Error>;
 /// Gives today's encoded state after an earlier release's snapshot and commands.
@@ -375,7 +378,8 @@ fn open_with(
 ) -> Result<Arc<Database>, DiskError> {
     let unusable = |source| failed(name, source);
     let open = || {
-        let database = create(Database::builder().set_cache_size(CACHE_BYTES))?;
+        let cache_bytes = if name == RULES_CACHE.0 { RULES_CACHE.1 } else { CACHE_BYTES };
+        let database = create(Database::builder().set_cache_size(cache_bytes))?;
         Ok((stamp_of(&database)?, database))
     };
     let database = match guarded(open).map_err(unusable)? {

@@ -34,6 +34,8 @@ struct Tally {
     total: Total,
     /// The total has risen since it was last reported.
     is_total_new: bool,
+    /// Its filter is known to be wanted, and so stands for no cover.
+    is_wanted: bool,
     /// In order.
     meters: SmallVec<[Metered; 1]>,
 }
@@ -48,8 +50,17 @@ struct Metered {
 impl Tally {
     fn new(rule: u16, now: Epoch) -> Self {
         let (total, none) = (Total { since: now, ..Total::withheld(rule) }, ClassSet::NONE);
-        let (is_diverted, is_total_new, meters) = Default::default();
-        Self { may_stop: none, is_diverted, stopped: none, last_stopped: none, total, is_total_new, meters }
+        let (is_diverted, is_total_new, is_wanted, meters) = Default::default();
+        Self {
+            may_stop: none,
+            is_diverted,
+            stopped: none,
+            last_stopped: none,
+            total,
+            is_total_new,
+            is_wanted,
+            meters,
+        }
     }
 
     fn follow(&mut self, filter: &Filter) {
@@ -96,6 +107,15 @@ impl Counters {
         self.busy.get(&target).or_else(|| self.idle.get(&target).map(|it| &**it))
     }
 
+    fn held_mut(&mut self, target: IpNet) -> Option<&mut Tally> {
+        self.busy.get_mut(&target).or_else(|| self.idle.get_mut(&target).map(|it| &mut **it))
+    }
+
+    /// The edge has been ordered to remove a filter, which may take it a while.
+    pub(crate) fn handle_unwanted(&mut self, target: IpNet) {
+        self.held_mut(target).into_iter().for_each(|tally| tally.is_wanted = false);
+    }
+
     /// The edge has got a filter, or another form of the same rule's.
     pub(crate) fn handle_filter(&mut self, filter: &Filter) {
         let target = filter.target;
@@ -104,11 +124,7 @@ impl Counters {
         {
             self.busy.insert(target, *tally);
         }
-        if let Some(tally) =
-            self.busy.get_mut(&target).or_else(|| self.idle.get_mut(&target).map(|it| &mut **it))
-        {
-            tally.follow(filter);
-        }
+        self.held_mut(target).into_iter().for_each(|tally| tally.follow(filter));
     }
 
     /// The edge has lost a filter, whose first drops may be posted only now.
@@ -117,6 +133,7 @@ impl Counters {
         let known = self.busy.swap_remove(&target).map(Box::new).or_else(|| self.idle.remove(&target));
         let mut tally = known.unwrap_or_else(|| Tally::new(rule, now).into());
         tally.follow(filter);
+        tally.is_wanted = false;
         let held_in = now - Epoch::from(tally.total.since != now);
         self.gone.insert((target, rule), (tally, held_in));
     }
@@ -207,7 +224,8 @@ impl Counters {
         let (mut lines, mut covered, mut idle) =
             (Vec::with_capacity(self.busy.len()), BTreeMap::new(), Vec::new());
         for (&target, tally) in &mut self.busy {
-            let cover = (!wanted.has(target)).then(|| wanted.cover_of(held(target))).flatten();
+            tally.is_wanted = tally.is_wanted || wanted.has(target);
+            let cover = (!tally.is_wanted).then(|| wanted.cover_of(held(target))).flatten();
             let line = tally.take(target, turn == 1 || cover.is_some() || has_turn(target), now);
             match (line, cover) {
                 (None, _) => idle.extend((!tally.is_total_new).then_some(target)),
