@@ -107,6 +107,7 @@ impl Pass {
             let is_due = move |head: &Head| due_before.is_some_and(|time| head.last_known() < time);
             heads.extend(attacks.on_disk(move |database| store::news_among(database, ended, is_due)).await?);
         }
+        tracing::debug!(%peer, records = heads.len(), "copying records of attacks");
         let edges = attacks.controller.plans_or_files().newest().with_role(Role::Enforcer).count();
         let batches = batches(&heads, edges);
         let unfinished = Vec::from_iter(batches.iter().skip(1).map(|next| next[0].0.clone()));

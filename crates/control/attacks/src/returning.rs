@@ -24,14 +24,21 @@ struct Progress {
     began_at: Time,
     /// What it must have before it is ready, if that is not all.
     recent: Option<Pass>,
+    /// The peers were all whole, and had copied from each other.
+    is_vouched_for: bool,
     rest: Pass,
 }
 
 impl Progress {
-    fn new(safe_before: Option<Time>, now: Time) -> Self {
+    fn new(safe_before: Option<Time>, is_vouched_for: bool, now: Time) -> Self {
         let mut rest = Pass::since(None, true);
         rest.below = safe_before;
-        Self { began_at: now, recent: safe_before.map(|from| Pass::since(Some(from), true)), rest }
+        Self {
+            began_at: now,
+            recent: safe_before.map(|from| Pass::since(Some(from), true)),
+            is_vouched_for,
+            rest,
+        }
     }
 }
 
@@ -67,7 +74,9 @@ pub(crate) async fn catch_up(attacks: &Attacks) -> BTreeMap<NodeName, Time> {
                 // A restore can give any controller old records.
                 let own = copied_to.get(peer).filter(|at| Some(**at) > attacks.controller.restored_at());
                 let safe_before = own.map(|at| now.min(*at).plus_ms(-2 * OVERLAP_MS)).max(doubled_before);
-                under_way.entry(peer.clone()).or_insert_with(|| Progress::new(safe_before, now));
+                under_way
+                    .entry(peer.clone())
+                    .or_insert_with(|| Progress::new(safe_before, doubled_before.is_some(), now));
             }
         }
         // A majority records each attack, so a majority of the others has them all. The rest are heard later.
@@ -76,14 +85,17 @@ pub(crate) async fn catch_up(attacks: &Attacks) -> BTreeMap<NodeName, Time> {
         let mut heard = 0;
         for (peer, progress) in &mut under_way {
             if let Some(recent) = &mut progress.recent {
-                heard += usize::from(recent.run(attacks, peer, || {}).await.is_some());
+                // One that has its disk has lost nothing, so while the others are whole it need not wait for a storm's records.
+                let serve_meanwhile =
+                    || _ = attacks.may_serve.fetch_or(!is_new && progress.is_vouched_for, Relaxed);
+                heard += usize::from(recent.run(attacks, peer, serve_meanwhile).await.is_some());
             }
         }
         let are_peers_known = || attacks.controller.plans().is_some() && attacks.peers() == peers;
         let serve_meanwhile =
             || _ = attacks.may_serve.fetch_or(is_enough(heard) && are_peers_known(), Relaxed);
         let (mut copied, mut awaited) = (BTreeMap::new(), Vec::new());
-        for (peer, Progress { began_at, recent, rest }) in &mut under_way {
+        for (peer, Progress { began_at, recent, rest, .. }) in &mut under_way {
             if recent.as_ref().is_none_or(Pass::is_over)
                 && rest.run(attacks, peer, serve_meanwhile).await.is_some()
             {
