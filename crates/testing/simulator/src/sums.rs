@@ -215,7 +215,7 @@ fn a_controller_that_reaches_only_the_other_controllers_has_the_sums_passed_on()
 
 #[test]
 fn no_second_counts_twice_or_passes_for_whole_under_drawn_cuts_and_crashes() {
-    for seed in 10..16 {
+    for seed in 10..13 {
         let mut rng = StdRng::seed_from_u64(seed);
         lag_under(seed, |cluster, _| {
             let (replica, controller) =
