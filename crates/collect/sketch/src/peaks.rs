@@ -3,8 +3,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use floodwall_model::{Busiest, BySubject, Count, Plan, Row, RowId, Volume, subnet_key};
+use floodwall_model::{Busiest, BySubject, Count, Plan, Row, Volume, subnet_key};
 use foldhash::fast::RandomState;
+use ipnet::IpNet;
 
 use crate::{Entry, Sketch};
 
@@ -21,12 +22,14 @@ pub struct Peak {
     pub host_by_subject: BySubject,
 }
 
-/// The peaks of some windows that have one plan.
+/// The peaks of some windows.
 #[derive(Clone)]
 pub struct Peaks {
     plan: Arc<Plan>,
     windows: u32,
-    rows: HashMap<RowId, RowPeak, RandomState>,
+    rows: HashMap<IpNet, RowPeak, RandomState>,
+    /// The rows that a change of plan has taken away, or given to another customer.
+    ended: Vec<(Row, RowPeak)>,
 }
 
 /// A row's peak, and its sums so far in the window and the subnet that it was last seen in.
@@ -47,15 +50,39 @@ struct RowPeak {
 
 impl Peaks {
     pub fn new(plan: Arc<Plan>) -> Self {
-        Self { plan, windows: 0, rows: HashMap::default() }
+        Self { plan, windows: 0, rows: HashMap::default(), ended: Vec::new() }
+    }
+
+    /// The next windows are counted under this plan.
+    pub fn follow(&mut self, plan: &Arc<Plan>) {
+        if plan.version == self.plan.version {
+            return;
+        }
+        let earlier = std::mem::replace(&mut self.plan, plan.clone());
+        let (was, is) = (earlier.customers.rows(), plan.customers.rows());
+        for (prefix, [old, new]) in is.differing(was) {
+            if let Some(old) = old.filter(|old| new.is_none_or(|new| new.customer() != old.customer())) {
+                self.ended.extend(self.rows.remove(&prefix).map(|tally| (old.to_row(), tally)));
+            }
+        }
+    }
+
+    fn row(&self, prefix: IpNet) -> &Row {
+        self.plan.customers.row_around(prefix).expect("a row that has gone is among the ended")
+    }
+
+    /// A row can come more than once, if it has gone and returned.
+    fn tallies(&self) -> impl Iterator<Item = (&Row, &RowPeak)> {
+        let rows = self.rows.iter().map(|(row, tally)| (self.row(*row), tally));
+        rows.chain(self.ended.iter().map(|(row, tally)| (row, tally)))
     }
 
     /// Takes in the sum of one window.
     pub fn add(&mut self, window: &Sketch) {
         self.windows += 1;
         window.for_each(|entry| {
-            if let Some(row) = self.plan.customers.covering(entry.target) {
-                self.rows.entry(row).or_default().add(self.windows, &entry);
+            if let Some(row) = self.plan.customers.rows().around(entry.target) {
+                self.rows.entry(row.prefix).or_default().add(self.windows, &entry);
             }
         });
         for tally in self.rows.values_mut().filter(|tally| tally.window == self.windows) {
@@ -66,18 +93,18 @@ impl Peaks {
 
     /// Each row's busiest seconds, in no order.
     pub fn busiest(&self) -> impl Iterator<Item = (&Row, &Busiest<HELD_SECONDS>)> {
-        self.rows.iter().map(|(row, tally)| (self.plan.customers.row(*row), &tally.busiest))
+        self.tallies().map(|(row, tally)| (row, &tally.busiest))
     }
 
-    /// What the window that was taken in last has brought to each of its rows, in no order.
-    pub fn last_window(&self) -> impl Iterator<Item = (&Row, Count)> {
+    /// What the window that was taken in last has brought to each of its rows, by prefix and in no order.
+    pub fn last_window(&self) -> impl Iterator<Item = (IpNet, Count)> {
         let seen = self.rows.iter().filter(|(_, tally)| tally.window == self.windows);
-        seen.map(|(row, tally)| (self.plan.customers.row(*row), tally.in_window))
+        seen.map(|(row, tally)| (*row, tally.in_window))
     }
 
     /// In no order.
     pub fn iter(&self) -> impl Iterator<Item = (&Row, Peak)> {
-        self.rows.iter().map(|(row, tally)| (self.plan.customers.row(*row), tally.peak))
+        self.tallies().map(|(row, tally)| (row, tally.peak))
     }
 }
 

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
-use floodwall_model::{Count, Plan};
+use floodwall_model::{Count, Plan, regions, subnet_of, touching};
+
+use ipnet::IpNet;
 
 use crate::summary::plain;
 use crate::{Findings, LinkCounts, MINUTE_BOUND, Question, Sketch, Summary, WINDOW_BOUND};
@@ -83,24 +85,32 @@ impl Snapshot {
             .unwrap_or_else(|| Summary::of(plan, self.sum(), Some(question)).find(question, Some(plan)))
     }
 
-    /// One sum for each plan that some windows have.
+    /// One sum for each plan that some windows have. Every second can have its own plan, and those differ in few rows. So the
+    /// first plan's sum takes the subnets that a later plan has just as it does, and the later ones' sums stay small.
     pub fn sums(windows: &[Self]) -> Vec<Self> {
         let mut by_plan = BTreeMap::new();
         for (plan, sum) in windows.iter().filter_map(|window| Some((window.plan()?, window.sum()))) {
             by_plan.entry(plan.version).or_insert((plan, Vec::new())).1.push(sum);
         }
-        by_plan
-            .into_values()
-            .map(|(plan, sums)| Self::ready(Sketch::sum(&sums)).under(plan.clone()))
-            .collect()
+        let Some((_, (first, own))) = by_plan.pop_first() else { return Vec::new() };
+        let part = |(plan, sums): (&Arc<Plan>, Vec<&Sketch>)| {
+            let whole_subnet = |row: IpNet| row.min(subnet_of(row.addr()));
+            let changed = regions(plan.changed_since(first).into_iter().map(whole_subnet));
+            let [own, alike] = Sketch::sum(&sums).parted(|target| !touching(&changed, target).is_empty());
+            (Self::ready(own).under(plan.clone()), alike)
+        };
+        let (later, alike): (Vec<_>, Vec<_>) = by_plan.into_values().map(part).unzip();
+        let common = Sketch::sum(&Vec::from_iter(own.into_iter().chain(&alike)));
+        [vec![Self::ready(common).under(first.clone())], later].concat()
     }
 
     /// The summary of a minute's windows, or of sums of them, without the hosts that are too light to matter in it.
     pub fn minute(parts: &[Self]) -> Summary {
         let (mut minute, mut plans, sums) = (Summary::default(), Vec::new(), Self::sums(parts));
-        for part in &sums {
+        // The largest comes last, since each addition goes through all that is there.
+        for part in sums.iter().rev() {
             let (plan, sum) = (part.plan().expect("a sum has a plan"), part.sum().clone());
-            plans.push(&**plan);
+            plans.insert(0, &**plan);
             let allowed = sum.total.map(|amount| amount / MINUTE_BOUND);
             minute.add(Summary::of(plan, &sum.thinned(plan, allowed, 60), None).with_idle_rows(plan));
         }

@@ -39,7 +39,8 @@ impl<H: History> History for WithOwn<'_, H> {
 impl Judge {
     pub(crate) fn set_plan(&mut self, plan: &Plan, tenure: impl Fn(&str) -> Tenure) {
         self.unusual = Unusual::new(plan);
-        self.needs_peaks = plan.customers.rows().iter().any(|row| row.limits.warn().warn_at.is_some());
+        self.needs_peaks =
+            plan.customers.rows().entries().any(|row| row.cells().limits.warn().warn_at.is_some());
         if self.unusual.is_empty() {
             self.baselines = Baselines::default();
         } else {

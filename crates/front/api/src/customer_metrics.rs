@@ -77,7 +77,7 @@ async fn read(api: Api) -> Result<Bytes, Error> {
     let now = api.traffic.now();
     let write = move || {
         let seconds = Vec::from_iter(views.into_iter().map(|view| Report::of_rows(view, now)));
-        let names = plan.customers.rows().iter().map(|row| &*row.customer);
+        let names = plan.customers.rows().names();
         text(&seconds, names, is_current.then_some(&rules))
     };
     Ok(offload(write).await.into())

@@ -65,7 +65,7 @@ pub(crate) fn hide_other_customers(record: &mut Record, customers: &Customers) {
         network.parse().is_ok_and(|network| crate::confine::is_no_others(network, &customer, customers))
     };
     let Makeup { source_networks, described, exporters, interfaces, .. } = &mut record.makeup;
-    let others = customers.rows().iter().map(|row| &*row.customer).filter(|name| *name != customer);
+    let others = customers.rows().names().filter(|name| *name != customer);
     let others = Vec::from_iter(others.unique().map(in_words));
     for share in exporters.iter_mut().chain(&mut *interfaces) {
         let label = share.label.as_deref().map(in_words).unwrap_or_default();

@@ -5,12 +5,14 @@
 //! changes.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex};
 
-use floodwall_model::{Busiest, Count, Epoch, Plan, Volume};
+use floodwall_model::{Busiest, BySubject, Count, Epoch, Volume};
 use floodwall_sketch::{HELD_SECONDS, Peaks, Snapshot, Summary};
 use floodwall_wire::query::{self, HeldPeaks, Peak, Piece};
 use ipnet::IpNet;
+use xxhash_rust::xxh3::Xxh3Builder;
 
 use crate::peaks::Highest;
 
@@ -46,39 +48,46 @@ pub(crate) struct Sum {
     added: Vec<Identity>,
     /// Sums of earlier windows, and the last few windows themselves.
     parts: Vec<Snapshot>,
-    /// By the version of their plan.
-    peaks: BTreeMap<u64, (Arc<Plan>, Peaks)>,
-    /// Each second of the rows that are cut, by the version of their plan too.
-    pieces: BTreeMap<(u64, IpNet), Vec<Volume>>,
+    peaks: Option<Peaks>,
+    /// How many of the parts are sums.
+    summed: usize,
+    /// The lowest version of their plans.
+    first_plan: Option<u64>,
+    /// Each second of the rows that are cut, by a digest of their places too, and by customer.
+    pieces: BTreeMap<(u64, IpNet, String), Vec<Volume>>,
 }
 
 impl Sum {
     /// Adds up to `most` of the windows that it lacks, having started over if it held any but these.
     fn extend<'a>(&mut self, seconds: impl Iterator<Item = &'a WindowCounts> + Clone, most: usize) {
-        if !self.added.iter().all(|added| seconds.clone().any(|second| second.identity() == *added)) {
+        // The earliest plan comes first, so that the sums are the same in whatever order the windows come to rest.
+        let earliest = seconds.clone().filter_map(|second| second.identity().3).min();
+        if !self.added.iter().all(|added| seconds.clone().any(|second| second.identity() == *added))
+            || self.first_plan.is_some_and(|first| Some(first) != earliest)
+        {
             *self = Self::default();
         }
-        let lacking: Vec<_> = seconds.filter(|second| !self.added.contains(&second.identity())).collect();
+        let mut lacking: Vec<_> = seconds.filter(|second| !self.added.contains(&second.identity())).collect();
+        lacking.sort_by_key(|second| second.identity().3);
         for second in lacking.into_iter().take(most) {
             if let Some(plan) = second.counts.plan() {
-                let (_, peaks) = self
-                    .peaks
-                    .entry(plan.version)
-                    .or_insert_with(|| (plan.clone(), Peaks::new(plan.clone())));
+                let peaks = self.peaks.get_or_insert_with(|| Peaks::new(plan.clone()));
+                self.first_plan.get_or_insert(plan.version);
+                peaks.follow(plan);
                 peaks.add(second.counts.sum());
-                for (row, count) in peaks.last_window().filter(|(row, _)| plan.is_cut(row.prefix)) {
-                    let seconds = self
-                        .pieces
-                        .entry((plan.version, row.prefix))
-                        .or_insert_with(|| vec![Volume::default(); 60]);
+                for (row, count) in peaks.last_window().filter(|(row, _)| plan.is_cut(*row)) {
+                    let customer = plan.customers.rows().get(row).map_or("", |it| it.customer());
+                    let key = (Xxh3Builder::new().hash_one(plan.place_of(row)), row, customer.into());
+                    let seconds = self.pieces.entry(key).or_insert_with(|| vec![Volume::default(); 60]);
                     seconds[second.epoch.rem_euclid(60) as usize] = count.volume();
                 }
             }
             self.added.push(second.identity());
             self.parts.push(second.counts.clone());
         }
-        if self.parts.len() >= self.peaks.len() + AT_A_TIME {
+        if self.parts.len() >= self.summed + AT_A_TIME {
             self.parts = Snapshot::sums(&self.parts);
+            self.summed = self.parts.len();
         }
     }
 
@@ -88,24 +97,33 @@ impl Sum {
 
     pub(crate) fn peaks(&self, start: Epoch) -> query::Peaks {
         let (mut highest, mut busiest) = (Highest::default(), BTreeMap::<_, Busiest<HELD_SECONDS>>::new());
-        for (plan, peaks) in self.peaks.values() {
+        let mut by_subject = BTreeMap::<_, BySubject>::new();
+        if let Some(peaks) = &self.peaks {
             peaks
                 .busiest()
                 .for_each(|(row, seconds)| busiest.entry(row.prefix).or_default().add_all(seconds));
-            let mut rows = Vec::from_iter(peaks.iter().map(|(row, peak)| {
+            for (row, peak) in peaks.iter() {
                 let [host, subnet, prefix] = [peak.host, peak.subnet, peak.prefix].map(Count::volume);
-                Peak { customer: row.customer.clone(), row: row.prefix, host, subnet, prefix }
-            }));
-            rows.sort_by_key(|peak| peak.row);
-            let piece = |peak: &Peak| {
-                let seconds = self.pieces.get(&(plan.version, peak.row))?.clone();
-                Some(Piece { seconds, ..Piece::of(peak, start, plan.version) })
-            };
-            let pieces = rows.iter().filter_map(piece).collect();
-            let by_row = peaks.iter().map(|(row, peak)| (row.prefix, peak.host_by_subject)).collect();
-            let by_subject = query::SubjectPeaks { rows: by_row, is_lacking: false };
-            highest.extend(query::Peaks { rows, pieces, by_subject, held: HeldPeaks::default() });
+                highest.raise(Peak { customer: row.customer.clone(), row: row.prefix, host, subnet, prefix });
+                by_subject.entry(row.prefix).or_default().raise(&peak.host_by_subject);
+            }
         }
+        let piece = |((plan, row, customer), seconds): (&(u64, IpNet, String), &Vec<Volume>)| {
+            let peak = seconds.iter().fold(Volume::ZERO, |most, second| most.larger(*second));
+            Piece {
+                customer: customer.clone(),
+                row: *row,
+                minute: start,
+                plan: *plan,
+                peak,
+                seconds: seconds.clone(),
+            }
+        };
+        let (pieces, by_subject) = (
+            self.pieces.iter().map(piece).collect(),
+            query::SubjectPeaks { rows: by_subject, is_lacking: false },
+        );
+        highest.extend(query::Peaks { rows: Vec::new(), pieces, by_subject, held: HeldPeaks::default() });
         let held = busiest.into_iter().map(|(row, seconds)| (row, seconds.reached(HELD_SECONDS)));
         query::Peaks { held: HeldPeaks(held.collect()), ..highest.into_peaks() }
     }
@@ -150,7 +168,7 @@ impl Sums {
 
 #[cfg(test)]
 mod tests {
-    use floodwall_model::{Action, Class, Limits, Plans, Policy, Row, ShardId, Slack, Time};
+    use floodwall_model::{Action, Class, Limits, Plan, Plans, Policy, Row, ShardId, Slack, Time};
     use floodwall_sketch::{Sample, Sketcher, Treatment};
 
     use super::*;
@@ -229,6 +247,30 @@ mod tests {
             let held = Sums::default().of(0, seconds.iter()).peaks(0).held.0;
             assert_eq!(Vec::from_iter(held.values().map(|it| it.map(|it| it.packets))), [[expected; 3]]);
         }
+    }
+
+    #[test]
+    fn a_minute_with_a_plan_in_each_second_keeps_each_customers_own_and_one_sum_of_the_rest() {
+        let seconds = Vec::from_iter((0..60).map(|epoch| {
+            let mut it = second(epoch, 0, 10 + epoch as u64);
+            let mut plan = Plan { version: epoch as u64, ..Plan::clone(it.counts.plan().unwrap()) };
+            let (third, acme) = (if epoch % 20 == 19 { 0 } else { epoch + 1 }, &plan.customers.rows()[0]);
+            let bolt = Row {
+                customer: "bolt".into(),
+                prefix: format!("10.0.{third}.0/25").parse().unwrap(),
+                ..acme.clone()
+            };
+            plan.change_rows([(bolt.prefix, Some(bolt))].into_iter().collect());
+            it.counts = it.counts.under(Arc::new(plan));
+            it
+        }));
+        let (ahead, at_once) = (Sums::default(), Sums::default().of(0, seconds.iter()));
+        (1..=50).for_each(|rested| ahead.work_ahead(0, &seconds[58 - rested..58]));
+        assert_eq!(ahead.of(0, seconds.iter()).summary(), at_once.summary());
+        // The first plan's, the two in which the host was bolt's, and the two that are not at rest.
+        assert_eq!(at_once.parts.iter().filter(|part| part.sum().total != Count::ZERO).count(), 5);
+        let peaks = at_once.peaks(0).rows.into_iter().map(|peak| (peak.customer, peak.prefix.packets));
+        assert_eq!(Vec::from_iter(peaks), [("acme".into(), 68), ("bolt".into(), 69)]);
     }
 
     #[test]

@@ -50,6 +50,16 @@ impl Sketch {
         self
     }
 
+    /// The entries whose targets pass a test, and the others with the links. Those may be added to any plan's.
+    pub(crate) fn parted(&self, is_own: impl Fn(IpNet) -> bool) -> [Self; 2] {
+        let [mut own, mut others] = [(); 2].map(|()| Writer::new(self.layout));
+        self.for_each(|Entry { target, floor, lines, .. }| {
+            if is_own(target) { &mut own } else { &mut others }.push_any(target, floor, lines);
+        });
+        let others = others.finish(self.epochs.clone(), SEVERAL_PLANS).with_links(self.links.clone());
+        [own.finish(self.epochs.clone(), self.plan), others]
+    }
+
     /// Moves each entry for which `into` names a counter there, and raises its floor by the largest of them.
     fn folded(&self, into: impl Fn(&Entry) -> Option<IpNet>) -> Self {
         let (mut writer, mut counters) =

@@ -215,7 +215,8 @@ pub(super) fn shortened(
     let shared: Vec<_> = match (by, plan) {
         _ if rows.len() <= limit => return rows,
         (By::Subnet, Some(plan)) if !has_spray => {
-            let prefixes = plan.customers.rows().iter().map(|row| (row.prefix, subnet_of(row.prefix.addr())));
+            let prefixes =
+                plan.customers.rows().entries().map(|row| (row.prefix, subnet_of(row.prefix.addr())));
             let narrow = prefixes.filter(|(prefix, subnet)| prefix.prefix_len() > subnet.prefix_len());
             narrow.map(|(_, subnet)| subnet).collect()
         }

@@ -87,26 +87,32 @@ impl Summary {
     /// Adds an empty cell for each row that has none here, and whose addresses a wider cell would otherwise seem to
     /// hold. The summary can then be read without its plan.
     pub(crate) fn with_idle_rows(mut self, plan: &Plan) -> Self {
-        let idle = plan.customers.rows().entries().filter(|row| {
-            self.cells.binary_search_by_key(&row.prefix, |cell| cell.subnet).is_err()
-                && self.around(row.prefix).next().is_some()
-        });
+        let idle = self
+            .nested_rows(plan)
+            .filter(|row| self.cells.binary_search_by_key(&row.prefix, |cell| cell.subnet).is_err());
         let idle: Vec<_> = idle.map(|row| Cell::new(row.customer().into(), row.prefix, row.prefix)).collect();
         self.cells.extend(idle);
         merge_equals(&mut self.cells);
         self
     }
 
+    /// A plan's rows that lie in a wider cell, in order.
+    fn nested_rows<'a>(&self, plan: &'a Plan) -> impl Iterator<Item = &'a floodwall_model::Entry> + use<'a> {
+        let widest = floodwall_model::outermost(self.cells.iter().map(|cell| cell.subnet));
+        widest
+            .into_iter()
+            .flat_map(|cell| plan.customers.rows().inside(cell).filter(move |row| row.prefix != cell))
+    }
+
     /// Notes the rows that never were part of a wider one, under any of the plans that its parts were counted under.
     pub(crate) fn with_lasting_rows(mut self, plans: &[&Plan]) -> Self {
         if let (None, Some((first, others))) = (self.plan, plans.split_first()) {
-            let (rows, mut gone) = (first.customers.rows(), std::collections::BTreeSet::new());
+            let mut gone = std::collections::BTreeSet::new();
             for (last, plan) in plans.iter().zip(others) {
                 let changed = plan.customers.rows().differing(last.customers.rows());
                 gone.extend(changed.filter(|(_, [_, is])| is.is_none()).map(|(row, _)| row));
             }
-            let nested =
-                rows.entries().map(|row| row.prefix).filter(|row| self.around(*row).next().is_some());
+            let nested = self.nested_rows(first).map(|row| row.prefix);
             self.lasting_rows = nested.filter(|row| !gone.contains(row)).collect();
         }
         self

@@ -269,7 +269,7 @@ fn search(
     // A match is logged in its shortest form, and a reflection's port by its name.
     let selector = text.parse::<Selector>().or_else(|_| format!("udp src-port {text}").parse()).ok();
     let logged = selector.map(|selector| words::matches(&[Match { selector, action: Action::Drop }]));
-    let is_a_name = customers.rows().iter().any(|row| row.customer.to_lowercase() == text);
+    let is_a_name = customers.rows().names().any(|name| name.to_lowercase() == text);
     let mut found = all.filter(|entry| {
         query.by.as_ref().is_none_or(|by| is_by(entry, by.trim()))
             && query.action.as_ref().is_none_or(|action| entry.action.eq_ignore_ascii_case(action))

@@ -149,7 +149,7 @@ pub(super) async fn find(
     by_hand.finish().for_each(add);
     // A misspelt name must not read as a quiet month.
     if let Some(name) = customer.as_ref().filter(|_| unheard.is_ok() && days.is_empty())
-        && !api.plan()?.customers.rows().iter().any(|row| row.customer == *name)
+        && !api.plan()?.customers.has_customer(name)
     {
         return Err(Error::NotFound(format!("no customer is named {name:?}")));
     }
