@@ -401,9 +401,6 @@ impl Driver {
                 handle.0.comparisons.remove(&peer.name);
             }
             Event::Message(peer, Message::Comparison(it)) => handle.0.comparisons.insert(peer.name, it),
-            Event::Message(peer, Message::Answer(answer)) => {
-                handle.0.queries.handle_answer(&peer.name, answer.id, answer.reply);
-            }
             Event::Message(peer, Message::Evidence(evidence)) => {
                 self.relay.handle_evidence(&peer.name, &evidence, net);
                 self.take_evidence(peer.name, evidence)

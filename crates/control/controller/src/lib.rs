@@ -72,6 +72,7 @@ pub async fn start(
     let (consensus, member) = Consensus::open(&mut env, Charter::of(&files.plan)).await?;
     let mut downlink = Downlink::new(env);
     let handle = Handle::new(&mut downlink, consensus, Arc::new(files.plan));
+    downlink.env.net.set_doorman(Arc::<handle::Shared>::downgrade(&handle.0));
     Ok((handle.clone(), driver::run(handle, downlink, member, files.base, files.texts)))
 }
 

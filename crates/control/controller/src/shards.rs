@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use floodwall_model::{Plans, Time};
+use floodwall_model::{NodeName, Plans, Time};
+use floodwall_node::Doorman;
 use floodwall_query::Aggregators;
+use floodwall_wire::Message;
 use floodwall_wire::query::{Reply, Request};
 
 use crate::Handle;
+use crate::handle::Shared;
 
 pub struct Shards(pub Handle);
 
@@ -29,5 +32,14 @@ impl Aggregators for Shards {
 
     fn ask(&self, replica: &str, request: Request, timeout: Duration) -> impl Future<Output = Reply> + Send {
         self.0.ask(replica, request, timeout)
+    }
+}
+
+/// An answer goes straight to whoever waits for it, and not behind a storm's evidence in the inbox.
+impl Doorman for Shared {
+    fn pass(&self, from: &NodeName, message: Message, _: usize) -> Option<Message> {
+        let Message::Answer(answer) = message else { return Some(message) };
+        self.queries.handle_answer(from, answer.id, answer.reply);
+        None
     }
 }

@@ -4,7 +4,7 @@
 //! replica has time, so counting never stands in the way of an alarm.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use floodwall_model::{Epoch, Plan};
 use floodwall_sketch::{Sketch, Snapshot};
@@ -32,43 +32,48 @@ struct SketchBatch {
 }
 
 impl SketchBatch {
-    fn sketches(&self) -> Vec<&Sketch> {
-        let parts = self.parts.iter().map(|delivered| &delivered.sketch);
-        match &self.parts[..] {
-            [first, _, ..] if first.sketch.epochs.clone().nth(1).is_some() => {
-                vec![self.sum.get_or_init(|| Sketch::sum(&Vec::from_iter(parts)))]
-            }
-            _ => parts.collect(),
-        }
+    fn sum(&self) -> &Sketch {
+        self.sum.get_or_init(|| Sketch::sum(&Vec::from_iter(self.parts.iter().map(|it| &it.sketch))))
     }
 }
 
-/// The collectors' rates over the same seconds are added up once, and not once for each of those windows.
-#[derive(Default)]
-pub(crate) struct Batches(BTreeMap<(Epoch, Epoch, u64), Arc<SketchBatch>>);
+type BatchKey = (Epoch, Epoch, u64);
+
+/// The collectors' rates over the same seconds are added up once, and not once for each of those windows. Clones share them.
+#[derive(Clone, Default)]
+pub(crate) struct Batches(Arc<Mutex<BTreeMap<BatchKey, Arc<SketchBatch>>>>);
 
 impl Batches {
-    fn of(&mut self, waiting: &[Arc<Delivered>]) -> Vec<Arc<SketchBatch>> {
-        let mut alike = BTreeMap::<_, Vec<_>>::new();
+    /// Returns the sketches that are in no batch too.
+    fn of<'a>(&self, waiting: &'a [Arc<Delivered>]) -> (Vec<Arc<SketchBatch>>, Vec<&'a Sketch>) {
+        let (mut alike, mut single) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for delivered in waiting {
-            let Sketch { epochs, plan, .. } = &delivered.sketch;
-            alike.entry((epochs.start, epochs.end, *plan)).or_default().push(delivered.clone());
+            let sketch @ Sketch { epochs, plan, .. } = &delivered.sketch;
+            match epochs.clone().nth(1) {
+                Some(_) => alike.entry((epochs.start, epochs.end, *plan)).or_default().push(delivered),
+                None => single.push(sketch),
+            }
         }
-        let batch = |(key, parts): (_, Vec<_>)| {
-            let is_same = |known: &&Arc<SketchBatch>| {
-                known.parts.iter().map(Arc::as_ptr).eq(parts.iter().map(Arc::as_ptr))
+        single.extend(alike.extract_if(.., |_, parts| parts.len() == 1).map(|(_, parts)| &parts[0].sketch));
+        let mut known = self.0.lock().expect("nothing panics while it holds them");
+        // No window waits for these any more.
+        known.retain(|_, batch| Arc::strong_count(&batch.parts[0]) > 1);
+        let batch = |(key, parts): (_, Vec<&Arc<Delivered>>)| {
+            let is_same = |it: &Arc<SketchBatch>| {
+                it.parts.iter().map(Arc::as_ptr).eq(parts.iter().copied().map(Arc::as_ptr))
             };
-            let known = self.0.get(&key).filter(is_same).cloned();
-            let batch = known.unwrap_or_else(|| Arc::new(SketchBatch { parts, sum: OnceLock::new() }));
-            self.0.insert(key, batch.clone());
-            batch
+            if !known.get(&key).is_some_and(is_same) {
+                known.insert(
+                    key,
+                    Arc::new(SketchBatch {
+                        parts: parts.into_iter().cloned().collect(),
+                        sum: OnceLock::new(),
+                    }),
+                );
+            }
+            known[&key].clone()
         };
-        alike.into_iter().map(batch).collect()
-    }
-
-    /// Forgets those that no window waits for.
-    pub(crate) fn tidy(&mut self) {
-        self.0.retain(|_, batch| Arc::strong_count(&batch.parts[0]) > 1);
+        (alike.into_iter().map(batch).collect(), single)
     }
 }
 
@@ -114,13 +119,16 @@ impl Counts {
         self.sum = self.sum.clone().under(plan);
     }
 
-    /// The sum of everything so far.
-    pub(crate) fn snapshot(&mut self, plan: Arc<Plan>, batches: &mut Batches) -> Snapshot {
+    /// The sum of everything so far. Taking it reads no sketch.
+    pub(crate) fn snapshot(&mut self, plan: Arc<Plan>, batches: &Batches) -> Snapshot {
         self.read_under(plan.clone());
         if !self.waiting.is_empty() {
-            let (earlier, waiting) = (self.sum.clone(), batches.of(&self.waiting));
+            let (earlier, waiting, batches) =
+                (self.sum.clone(), std::mem::take(&mut self.waiting), batches.clone());
             let sum = Snapshot::new(move || {
-                earlier.plus(&Vec::from_iter(waiting.iter().flat_map(|batch| batch.sketches())))
+                let (batches, mut sketches) = batches.of(&waiting);
+                sketches.extend(batches.iter().map(|batch| batch.sum()));
+                earlier.plus(&sketches)
             });
             *self = Self { sum: sum.under(plan), ..Self::default() };
         }

@@ -135,10 +135,10 @@ impl Desk {
 }
 
 impl floodwall_node::Doorman for Desk {
-    fn takes(&self, from: &NodeName, message: &Message, bytes: usize) -> bool {
-        let Message::Query(Query { id, request }) = message else {
+    fn pass(&self, from: &NodeName, message: Message, bytes: usize) -> Option<Message> {
+        let Message::Query(Query { id, request }) = &message else {
             self.alarm_bytes.inc_by(if matches!(message, Message::Alarm(_)) { bytes as u64 } else { 0 });
-            return false;
+            return Some(message);
         };
         let respond = responder(&self.net, from.clone(), *id);
         let taken = match request {
@@ -148,6 +148,6 @@ impl floodwall_node::Doorman for Desk {
             }
             _ => None,
         };
-        taken.is_some()
+        taken.is_none().then_some(message)
     }
 }

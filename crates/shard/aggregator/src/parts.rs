@@ -13,6 +13,8 @@ use crate::streams::CollectorId;
 
 /// A collector can change its word on a window for about this long.
 const KEPT: Duration = Duration::from_secs(200);
+/// Each family is tidied once in so many seconds.
+const TIDIED_IN: u32 = 16;
 /// The most streams that one sequence is taken to be dealt out to.
 const MOST_PARTS: usize = 32;
 
@@ -44,6 +46,7 @@ pub(crate) struct Parts {
     all: BTreeMap<PartId, Part>,
     /// The slices that have changed since the last answers, by family.
     changed: BTreeMap<u32, BTreeSet<u32>>,
+    turn: u32,
 }
 
 impl Parts {
@@ -82,9 +85,13 @@ impl Parts {
         answers
     }
 
+    /// Call it once a second. It goes through a few families at a time.
     pub(crate) fn tidy(&mut self, now: Instant) {
-        self.all.retain(|_, part| {
-            part.tallies.retain(|_, (_, came)| now - *came < KEPT);
+        self.turn = (self.turn + 1) % TIDIED_IN;
+        self.all.retain(|(family, ..), part| {
+            if family % TIDIED_IN == self.turn {
+                part.tallies.retain(|_, (_, came)| now - *came < KEPT);
+            }
             !part.tallies.is_empty()
         });
     }

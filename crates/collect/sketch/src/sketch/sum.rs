@@ -4,8 +4,7 @@
 //! counters stay in the processor's cache, are written out as it ends, and serve again for the next. So a sum needs
 //! no plan, and little memory beside its result.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap};
+use std::collections::{BTreeMap, HashMap};
 
 use floodwall_model::Count;
 use foldhash::fast::RandomState;
@@ -42,18 +41,31 @@ impl Sketch {
 
 fn add_up<A: Address>(parts: &[&Sketch], writer: &mut Writer) {
     let mut readers: Vec<_> = parts.iter().filter_map(|part| Reader::<A>::new(part)).collect();
-    let mut next: BinaryHeap<_> = readers.iter().zip(0..).map(|(it, at)| Reverse((it.subnet, at))).collect();
+    let mut queue = Queue { firsts: BTreeMap::new(), next: vec![None; readers.len()] };
+    readers.iter().zip(0..).for_each(|(reader, at)| queue.push(reader.subnet, at));
     let mut block = Block::default();
-    while let Some(&Reverse((start, _))) = next.peek() {
-        let end = start + BLOCK_SUBNETS;
-        while let Some(&Reverse((_, at))) = next.peek().filter(|Reverse((subnet, _))| *subnet < end) {
-            next.pop();
-            if let Some(rest) = block.read(readers[at], end) {
-                readers[at] = rest;
-                next.push(Reverse((rest.subnet, at)));
+    while let Some((number, mut due)) = queue.firsts.pop_first() {
+        while let Some(at) = due {
+            due = queue.next[at as usize];
+            if let Some(rest) = block.read(readers[at as usize], (number + 1) * BLOCK_SUBNETS) {
+                readers[at as usize] = rest;
+                queue.push(rest.subnet, at);
             }
         }
         block.write(writer);
+    }
+}
+
+/// The readers that wait for each block. A window can have tens of thousands with a few entries each, which a heap would sort one by one.
+struct Queue {
+    firsts: BTreeMap<u64, Option<u32>>,
+    /// For each reader, the next that waits for its block.
+    next: Vec<Option<u32>>,
+}
+
+impl Queue {
+    fn push(&mut self, subnet: u64, reader: u32) {
+        self.next[reader as usize] = self.firsts.entry(subnet / BLOCK_SUBNETS).or_default().replace(reader);
     }
 }
 

@@ -7,8 +7,8 @@ use ipnet::IpNet;
 
 use super::{Entry, SEVERAL_PLANS, Sketch, Writer};
 
-/// So few listed hosts all stay listed.
-const FEW_HOSTS: u32 = 4096;
+/// So few listed hosts all stay listed, and so do one for so many counters. To take any off, the whole sum is written twice more.
+const FEW_HOSTS: (u32, u32) = (4096, 8);
 /// So does a host with over one part in this many of its limit.
 const LIMIT_SHARE: u64 = 4;
 /// The most subnets of one row that are kept apart: all those of an IPv6 /32 or an IPv4 /8. In a wider spray
@@ -24,14 +24,14 @@ impl Sketch {
         }
         let row_of = |entry: &Entry| plan.customers.row_around(entry.target);
         let is_light = |entry: &Entry| entry.sum.within(allowed);
-        if self.hosts > FEW_HOSTS {
+        if self.hosts > FEW_HOSTS.0.max(self.counters / FEW_HOSTS.1) {
             self = self.folded(|entry| {
                 let row = (entry.floor.is_none() && is_light(entry)).then(|| row_of(entry))??;
                 is_far_from_limit(entry.sum, row, seconds)
                     .then(|| row.target(Level::Subnet, entry.target.addr()))
             });
         }
-        if self.counters > ROW_SUBNETS {
+        if self.counters > ROW_SUBNETS && self.may_have_spray(plan) {
             let is_subnet = |entry: &Entry| entry.target == subnet_of(entry.target.addr());
             let mut subnets = HashMap::<_, u32>::new();
             self.for_each(|entry| {
@@ -58,6 +58,21 @@ impl Sketch {
         });
         let others = others.finish(self.epochs.clone(), SEVERAL_PLANS).with_links(self.links.clone());
         [own.finish(self.epochs.clone(), self.plan), others]
+    }
+
+    /// Whether a row may have more than [`ROW_SUBNETS`] here. It would be wide enough for them, and entries are in order, so it
+    /// would lie around one in every so many.
+    fn may_have_spray(&self, plan: &Plan) -> bool {
+        let (mut entries, mut may_have) = (0, false);
+        self.for_each(|entry| {
+            entries += 1;
+            if entries % ROW_SUBNETS == 0 {
+                let len = subnet_of(entry.target.addr()).prefix_len() - ROW_SUBNETS.ilog2() as u8 - 1;
+                may_have |=
+                    plan.customers.row_around(IpNet::new_assert(entry.target.addr(), len).trunc()).is_some();
+            }
+        });
+        may_have
     }
 
     /// Moves each entry for which `into` names a counter there, and raises its floor by the largest of them.

@@ -229,9 +229,8 @@ impl Windows {
     }
 
     pub(crate) fn snapshot(&mut self, epoch: Epoch) -> Snapshot {
-        let snapshot = |window: &mut Window| {
-            window.counts.snapshot(plan_of(&self.plans, epoch, window), &mut self.batches)
-        };
+        let snapshot =
+            |window: &mut Window| window.counts.snapshot(plan_of(&self.plans, epoch, window), &self.batches);
         self.ledgers.get_mut(&epoch).map(snapshot).unwrap_or_default()
     }
 
@@ -255,7 +254,6 @@ impl Windows {
     /// `needed_from` on stay. Returns the minutes that went.
     pub(crate) fn forget_old(&mut self, needed_from: Epoch, now: Now) -> Vec<Epoch> {
         let mut forgotten = Vec::new();
-        self.batches.tidy();
         let expired = |window: &Window| {
             let age = now.instant - window.ends_at;
             let at_rest = !window.is_pending() && now.instant - window.changed_at >= KEEP_AFTER_CHANGE;
