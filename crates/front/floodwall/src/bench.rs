@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, ensure};
 use floodwall_bench::{BenchRun, Fault, FaultKind, LocalCluster, Outage, Recording, Sizes, judge};
+use floodwall_config::Config;
 use floodwall_model::Role;
 use floodwall_traffic::{FloodSpec, Scenario, World};
 
@@ -108,7 +109,16 @@ fn record(args: Args) -> Result<(Arc<World>, Recording)> {
 
     let mut cluster = None;
     let mut api = if let Some(dir) = &args.attach {
-        load::attach(dir, &args.part)?
+        let api = load::attach(dir, &args.part)?;
+        // The machines that only play routers need not have the customer file.
+        if args.edges.as_ref().is_none_or(|edges| edges.start == 0) {
+            ensure!(
+                load::is_made_for(&world, &Config::load(dir)?.plan()?.customers),
+                "{} does not have this load's customer file; `floodwall sim --write-customers` writes it, given the same options",
+                dir.display()
+            );
+        }
+        api
     } else {
         let fitting = Sizes::fitting(&world);
         let sizes = Sizes {

@@ -56,11 +56,14 @@ impl Cluster {
 
 /// An HTTP client that trusts only the keys of the cluster's own nodes, and uses no proxy.
 pub(crate) fn agent(config: &Config, timeout: Duration) -> Result<Agent> {
-    let builder = Agent::config_builder().proxy(None).max_redirects(0);
+    let builder = Agent::config_builder().proxy(None).max_redirects(0).max_idle_connections(IDLE_CONNECTIONS);
     let settings = builder.http_status_as_error(false).timeout_global(Some(timeout)).build();
     let connector = ().chain(TcpConnector::default()).chain(Https::new(config)?);
     Ok(Agent::with_parts(settings, connector, DefaultResolver::default()))
 }
+
+/// The benchmark posts to each of a machine's edges every second, and a handshake costs more than a post.
+const IDLE_CONNECTIONS: usize = 256;
 
 /// Whether a node has caught up and serves.
 pub(crate) fn is_healthy(agent: &Agent, node: &Member) -> bool {

@@ -9,8 +9,8 @@ use std::sync::atomic::AtomicBool;
 use anyhow::{Context, Result, bail, ensure};
 use floodwall_bench::Api;
 use floodwall_config::{Config, Node};
-use floodwall_model::Time;
-use floodwall_traffic::{FloodSpec, Format, Pacing, Scenario, Shape, wall_clock};
+use floodwall_model::{Customers, Row, Time};
+use floodwall_traffic::{FloodSpec, Format, Pacing, Scenario, Shape, World, wall_clock};
 use serde::Deserialize;
 use serde::de::IntoDeserializer;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -275,6 +275,13 @@ impl Part {
     pub(crate) fn is_whole(&self) -> bool {
         self.only.is_none()
     }
+}
+
+/// Whether these customers include a world's own, under whose limits its background is innocent.
+pub(crate) fn is_made_for(world: &World, customers: &Customers) -> bool {
+    let limits = |row: &Row| (row.prefix, row.limits.host, row.limits.subnet, row.limits.prefix);
+    let found = |row: &Row| customers.covering(row.prefix).map(|id| limits(customers.row(id)));
+    world.customers().rows().iter().all(|row| found(row) == Some(limits(row)))
 }
 
 /// Reaches the cluster that is running from `dir`.

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use anyhow::{Context, Result, ensure};
 use floodwall_bench::{Recording, Traffic};
 use floodwall_config::Config;
-use floodwall_model::{Role, Row};
+use floodwall_model::Role;
 use floodwall_traffic::{Scenario, World};
 
 use crate::load::{self, Load, Part};
@@ -69,11 +69,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 /// The scenario's own world if the cluster has its customer file, or else one over the cluster's customers.
 fn fit(scenario: Scenario, dir: &Path) -> Result<World> {
     let customers = Config::load(dir)?.plan()?.customers;
-    let own = World::new(scenario.clone()).ok().filter(|own| {
-        let limits = |row: &Row| (row.prefix, row.limits.host, row.limits.subnet, row.limits.prefix);
-        own.customers().rows().iter().map(limits).eq(customers.rows().iter().map(limits))
-    });
-    if let Some(own) = own {
+    if let Some(own) = World::new(scenario.clone()).ok().filter(|own| load::is_made_for(own, &customers)) {
         return Ok(own);
     }
     let world = World::with_customers(scenario, customers)?;
