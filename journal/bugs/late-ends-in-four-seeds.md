@@ -14,4 +14,4 @@ This bug is open. It has three causes, and in each the rule is held by doubt.
 
 **Cost.** Nothing has changed.
 
-**Tests.** `known_issue_a_besieged_subnets_rule_ends_on_time`, `known_issue_a_besieged_hosts_rule_ends_on_time` and `known_issue_a_rule_among_moved_rows_ends` are expected to fail.
+**Tests.** `known_issue_a_besieged_subnets_rule_ends_on_time` and `known_issue_a_besieged_hosts_rule_ends_on_time` are expected to fail. Seed 3000870303 has passed since [the search for copies](../looking-for-copies.md) and the edges' messages changed, which moved its faults. Nothing was aimed at its cause, and `history/handover_restarts_subnets_count` still shows that.

@@ -8,4 +8,4 @@
 
 **Fix.** None was tried.
 
-**Test.** `known_issue_a_besieged` and `known_issue_a_rule_among_moved_rows` are expected to fail.
+**Test.** The `known_issue_a_besieged` tests are expected to fail.

@@ -63,7 +63,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | Under frequent faults, [few attack records have upper ends](few-records-had-upper-ends.md#what-remains) (37 of 3,063 in one soak). One restart of an nftables enforcer takes them from an open record, though the kernel kept its counters (3 of 3 runs). | `edges/enforcers_restart_takes_the_upper_ends` |
 | The carrier's load with flow caches has not been measured on this version. | none |
 | At a FlowSpec edge, a drop that leaves trusted sources out has all of its routes withdrawn at once when it ends or changes. In a router that installs 250 routes a second, a block that comes just afterwards [waits 130 ms for each such drop](../safe-routes.md#the-pace-of-cuts), or 10 s if 80 end together. | `known_issue_a_block_does_not_wait_for_the_withdrawals` |
-| Under faults, a rule can [end late](late-ends-in-four-seeds.md) (4 of about 2,200 seeds, and seed 920009, which has not been traced). It may wait for a silent router whose traffic began just after the flood, be held by a wider rule's drops at a silent router, or start its hold again at a handover. Rules in a wide row ended late in one of two runs, for reasons that have not been traced. | `known_issue_a_besieged`, `known_issue_a_rule_among_moved_rows`, and [the checker's](../../checker/README.md) `wide-row --seed 60602` |
+| Under faults, a rule can [end late](late-ends-in-four-seeds.md) (4 of about 2,200 seeds, and seed 920009, which has not been traced). It may wait for a silent router whose traffic began just after the flood, be held by a wider rule's drops at a silent router, or start its hold again at a handover. Rules in a wide row ended late in one of two runs, for reasons that have not been traced. | `known_issue_a_besieged`, and [the checker's](../../checker/README.md) `wide-row --seed 60602` |
 | An unrelated silent router [holds a total's rules](../../docs/more-limits.md#a-customers-total) for ten minutes. | `known_issue_a_silent_router_that_carried_none` |
 | A flow cache that carries none of a flood [holds its rule for one more timeout](usual-long-flows-hold-a-rule.md) if it has the target's usual traffic of the flood's kind in long flows (12 of 12 rules). Any flow cache does so to a total's rules. Meanwhile the rule shows no quiet seconds, and names a healthy collector as the reason. | `rules/usual_udp_in_a_cache_holds_a_rule` |
 | Under faults, an order could be [listed for seconds after its end](handover-put-off-every-order.md) (61 listings in one soak). Two causes are mended, and that soak has not been repeated. | `regressions/soak/load.py --seed 70701 --seconds 1800 --faults rough` |
