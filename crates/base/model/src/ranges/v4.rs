@@ -13,9 +13,13 @@ use super::{Runs, splice};
 
 const VECTOR: usize = 16;
 const PAGE: u128 = 1 << 16;
+const BLOCK: u128 = 1 << 24;
 
 #[derive(Clone, Debug)]
-pub(super) struct Index<V>([Arc<[Arc<Page<V>>; 256]>; 256]);
+pub(super) struct Index<V>([Block<V>; 256]);
+
+/// A /8.
+type Block<V> = Arc<[Arc<Page<V>>; 256]>;
 
 /// A /16. A range that crosses a subnet's edge can have several numbers.
 #[derive(Debug)]
@@ -30,9 +34,13 @@ struct Page<V> {
 
 impl<V: Copy + PartialEq> Index<V> {
     pub(super) fn new(value: V) -> Self {
-        let page = Arc::new(Page::new(&[(0, value)], 0));
-        let block = Arc::new(std::array::from_fn(|_| page.clone()));
+        let block = Self::even_block(value);
         Self(std::array::from_fn(|_| block.clone()))
+    }
+
+    fn even_block(value: V) -> Block<V> {
+        let page = Arc::new(Page::new(&[(0, value)], 0));
+        Arc::new(std::array::from_fn(|_| page.clone()))
     }
 
     #[inline(always)]
@@ -64,17 +72,33 @@ impl<V: Copy + PartialEq> Index<V> {
     }
 
     /// Paints from the first run's start up to `last`, which make a prefix.
-    pub(super) fn paint(&mut self, mut runs: &[(u128, V)], last: u128) {
+    pub(super) fn paint(&mut self, runs: &[(u128, V)], last: u128) {
         let first = runs[0].0;
         if last - first < PAGE - 1 {
             let start = first - first % PAGE;
             let runs = splice(&self.page(first as u32).runs(start), start + PAGE - 1, runs, last);
             return self.set(start, Page::new(&runs, start).into());
         }
+        if last - first < BLOCK - 1 {
+            return self.paint_pages(runs, first, last);
+        }
+        let mut even: Option<Block<V>> = None;
+        for start in (first..last).step_by(BLOCK as usize) {
+            match within(runs, start, BLOCK) {
+                &[(_, value)] => {
+                    even.take_if(|block| *block[0].values != [value]);
+                    self.0[(start >> 24) as usize] =
+                        even.get_or_insert_with(|| Self::even_block(value)).clone();
+                }
+                own => self.paint_pages(own, start, start + BLOCK - 1),
+            }
+        }
+    }
+
+    fn paint_pages(&mut self, runs: &[(u128, V)], first: u128, last: u128) {
         let mut even: Option<Arc<Page<V>>> = None;
         for start in (first..last).step_by(PAGE as usize) {
-            runs = &runs[runs.partition_point(|(from, _)| *from <= start) - 1..];
-            let own = &runs[..runs.partition_point(|(from, _)| *from < start + PAGE)];
+            let own = within(runs, start, PAGE);
             let is_even = |page: &Arc<Page<V>>| own.len() == 1 && *page.values == [own[0].1];
             if is_even(&self.0[(start >> 24) as usize][usize::from((start >> 16) as u8)]) {
                 continue;
@@ -88,6 +112,12 @@ impl<V: Copy + PartialEq> Index<V> {
     fn set(&mut self, start: u128, page: Arc<Page<V>>) {
         Arc::make_mut(&mut self.0[(start >> 24) as usize])[usize::from((start >> 16) as u8)] = page;
     }
+}
+
+/// The runs that hold any of `count` addresses from `start` on.
+fn within<V>(runs: &[(u128, V)], start: u128, count: u128) -> &[(u128, V)] {
+    let runs = &runs[runs.partition_point(|(from, _)| *from <= start) - 1..];
+    &runs[..runs.partition_point(|(from, _)| *from < start + count)]
 }
 
 impl<V: Copy + PartialEq> Page<V> {
