@@ -134,7 +134,11 @@ impl Credentials {
 
     /// For dialling other nodes.
     pub fn peer_client(&self) -> Result<ClientConfig, CertError> {
-        let mut config = ClientConfig::builder_with_provider(provider())
+        // rustls would offer P-384 first. That is stronger than the keys, and a controller with thousands of peers would spend
+        // seconds on their handshakes.
+        let kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
+        let provider = rustls::crypto::CryptoProvider { kx_groups, ..Arc::unwrap_or_clone(provider()) };
+        let mut config = ClientConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots(&self.authority_pem)?)
             .with_client_auth_cert(vec![self.certificate()?], self.key()?)?;

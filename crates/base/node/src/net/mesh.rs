@@ -415,7 +415,8 @@ impl Mesh {
             let Some(peer) = member.as_ref().map(Peer::from) else { continue };
             link.carries_all.store(false, Ordering::Release);
             link.key_generation.store(key_generation, Ordering::Release);
-            self.open(&link, &peer).await;
+            self.open(&link, &peer);
+            let mut is_announced = false;
             let mut connection = Connection::new(stream, self.me.role, &peer, &link.outbox, self.origin);
             // A new address leaves a working connection alone: the certificate says who it is with.
             let retired = |member: &Option<Member>| {
@@ -431,6 +432,17 @@ impl Mesh {
                 shares: self.shares.get(),
                 decodes_apart,
             };
+            let run = async {
+                // A role that is slow to hear of the connection must not make it seem dead, or every peer would call again.
+                if !is_aside(self.me.role, peer.role) {
+                    if let Err(end) = connection.hand_over(&self.inbox.events, Event::Up(peer.clone())).await
+                    {
+                        return end;
+                    }
+                    is_announced = true;
+                }
+                connection.run(node, &peer).await
+            };
             let end = tokio::select! {
                 biased;
                 _ = membership.wait_for(retired) => End::Retired,
@@ -438,17 +450,20 @@ impl Mesh {
                     replacement = Some(stream);
                     End::Replaced
                 }
-                end = connection.run(node, &peer) => end,
+                end = run => end,
             };
             drop(connection);
-            self.close(&link, peer, &end).await;
+            self.close(&link, &peer, &end);
+            if is_announced {
+                let _ = self.inbox.events.send(Event::Down(peer)).await;
+            }
             if replacement.is_none() {
                 sleep(RETRY.0).await;
             }
         }
     }
 
-    async fn open(&self, link: &Arc<Link>, peer: &Peer) {
+    fn open(&self, link: &Arc<Link>, peer: &Peer) {
         tracing::debug!(peer = &*peer.name, "connected");
         *link.outbox.lock().unwrap() = Some(Outbox::new(message_limit(self.me.role)));
         self.connected.write().unwrap().entry(peer.role).or_default().insert(peer.name.clone(), link.clone());
@@ -459,10 +474,9 @@ impl Mesh {
         for message in self.upgrades.handle_up(self.me.role, peer) {
             self.send(&peer.name, &Frame::new(&message), Lane::Urgent);
         }
-        let _ = self.inbox.events.send(Event::Up(peer.clone())).await;
     }
 
-    async fn close(&self, link: &Link, peer: Peer, end: &End) {
+    fn close(&self, link: &Link, peer: &Peer, end: &End) {
         self.connected.write().unwrap().entry(peer.role).or_default().remove(&peer.name);
         *link.outbox.lock().unwrap() = None;
         if is_aside(self.me.role, peer.role) {
@@ -472,7 +486,6 @@ impl Mesh {
         self.metrics.peers.dec();
         self.upgrades.handle_down(&peer.name);
         self.metrics.disconnects.get_or_create(&[("cause", end.cause())]).inc();
-        let _ = self.inbox.events.send(Event::Down(peer)).await;
     }
 
     /// Waits for a connection with `member`, made from whichever side dials. The side that accepts greets
@@ -545,7 +558,8 @@ impl Mesh {
             Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
             _ => {}
         }
-        let why = "it does not count this node as a member, or this node's key has been replaced";
+        let why =
+            "it does not count this node as a member, this node's key has been replaced, or it is overloaded";
         Err(io::Error::new(io::ErrorKind::PermissionDenied, why))
     }
 }

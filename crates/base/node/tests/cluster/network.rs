@@ -77,6 +77,22 @@ async fn a_role_that_stops_reading_for_a_while_loses_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_peer_that_calls_while_the_inbox_is_full_stays_connected() {
+    let (world, controller, edge) = pair().await;
+    (0..1000).for_each(|_| {
+        assert!(edge.net.send("ctl", &Message::ToController(ToController::WantPlanAfter(1, 1))))
+    });
+    crate::wait_ms(1000).await;
+    world.add(member("late", Role::Enforcer, None));
+    let members = [("ctl", Role::Controller), ("edge", Role::Enforcer), ("late", Role::Enforcer)];
+    let downlink = floodwall_node::Downlink::new(controller);
+    downlink.admit(&members.map(|(name, role)| member(name, role, None)));
+    let mut late = world.env("late");
+    assert!(matches!(late.inbox.recv().await, Event::Up(_)));
+    assert!(timeout(Duration::from_secs(30), late.inbox.recv()).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_full_queue_ends_the_connection_rather_than_leave_a_gap() {
     let (_world, _controller, mut edge) = pair().await;
     let megabyte = Frame(vec![0; 1 << 20].into());
