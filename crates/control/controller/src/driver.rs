@@ -205,6 +205,7 @@ impl Driver {
             self.downlink.publish_plans(plans.clone());
         }
         self.metrics.observe(&state.ledger, newest);
+        self.publisher.handle_deeds(state.access.log.count());
         drop(state);
         self.publish_changes();
         self.handle.decide(Decider::handle_commit);

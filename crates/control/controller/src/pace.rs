@@ -48,6 +48,8 @@ pub(crate) struct Pace {
     pub(crate) least_gap: Duration,
     /// The same for the edges. A follower waits only half as long again, since an edge may have lost the leader.
     pub(crate) calm_gap: Duration,
+    /// An operator has done something since the last commit that was sent. No provisional filter has gone ahead of that.
+    pub(crate) has_deed: bool,
     /// The version of the rule set that they were last sent.
     pub(crate) published: Option<u64>,
     written_at: Option<Instant>,
@@ -85,7 +87,8 @@ impl Pace {
         });
         let commit_gap =
             (commit_gap * self.nodes).max(self.least_gap.mul_f64(commit_gap.div_duration_f64(COMMIT_GAP)));
-        let commit_gap = commit_gap.max(if hold.is_zero() { self.calm_gap } else { self.calm_gap * 3 / 2 });
+        let calm_gap = if self.has_deed { Duration::ZERO } else { self.calm_gap };
+        let commit_gap = commit_gap.max(if hold.is_zero() { calm_gap } else { calm_gap * 3 / 2 });
         let committed =
             (version > self.published).then(|| self.published_at.map_or(now, |at| at + commit_gap));
         Some(provisional.into_iter().chain(committed).min()?.max(after(self.written_at, GAP)))
@@ -114,6 +117,7 @@ impl Pace {
     }
 
     pub(crate) fn handle_published(&mut self, version: u64, now: Instant) {
+        self.has_deed = false;
         (self.published, self.published_at, self.written_at) = (Some(version), Some(now), Some(now));
     }
 

@@ -32,6 +32,7 @@ pub(crate) struct Writes {
 pub(crate) struct Publisher {
     edges: Pace,
     watchers: Pace,
+    deeds: u64,
 }
 
 impl Publisher {
@@ -41,6 +42,11 @@ impl Publisher {
         self.edges.set_nodes(count(EDGES));
         self.edges.calm_gap = (EDGE_GAP.0 * count(EDGES) as u32).min(EDGE_GAP.1);
         self.watchers.set_nodes(count(WATCHERS) * WATCHER_COST);
+    }
+
+    /// The audit log has so many entries.
+    pub(crate) fn handle_deeds(&mut self, count: u64) {
+        self.edges.has_deed |= std::mem::replace(&mut self.deeds, count) != count;
     }
 
     /// Some edge cannot reach the leader.

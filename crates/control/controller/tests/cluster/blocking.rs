@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use floodwall_controller::{Error, Unavailable};
+use floodwall_controller::{Actor, Deed, Error, Unavailable};
 use floodwall_fakes::{Conditions, DiskImage, member};
 use floodwall_model::{Class, ClassSet, Protocol, Role, Volume};
 use floodwall_rules::{Block, Command, Withdrawal};
@@ -350,6 +350,17 @@ async fn a_filter_that_only_its_edge_remembers_becomes_a_rule_with_no_gap() {
         }
         assert_eq!(cluster.rules("c0").await.unwrap(), filters);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_operators_block_does_not_wait_as_a_mere_confirmation_does() {
+    let cluster = with_400_edges().await;
+    let leader = cluster.controllers[cluster.roles()[0]].clone();
+    cluster.flood(host(1));
+    sleep(Duration::from_millis(30)).await;
+    let deed = Deed::new(&Actor { name: "operator".into(), digest: None, key: None }, "block", "");
+    let (done, took) = tokio::join!(leader.command_as(deed, block(2)), cluster.time_to_filter(host(2)));
+    assert!(done.is_ok() && took <= Duration::from_millis(160), "{took:?}");
 }
 
 #[tokio::test(start_paused = true)]
