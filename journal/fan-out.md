@@ -118,3 +118,33 @@ That is a tenth of the cluster's CPU for about 10 ms. Time to block comes first,
 | The program's text in huge pages (`-z max-page-size=0x200000`). | 7% less for enforcers in one run, but only if the file was copied in large writes. Not taken. |
 | An enforcer's heap in huge pages. | 11% less CPU in one run, and 9.8 MiB against 4.6. Not taken. |
 | Collectors' and aggregators' heaps in huge pages (`thp:always`). | One run on a busy machine showed 14% less for collectors. On the quiet one they took 3.63, 3.63 and 3.56 cores against 3.67, 3.78 and 3.54, and the largest grew from 75 to 87 MiB. Not taken. |
+
+## Work that goes by changes
+
+Once the benchmark posted drops to every edge, `--preset carrier --scale 0.5 --seconds 40 --seed 71` gave these on 32 idle cores, in turn and without LTO. Other roles changed between the two builds too.
+
+| | b1265592 | 8bdd8ff4 |
+| --- | --- | --- |
+| 200 enforcers, ns a record | 263, 270, 278 | 179, 182, 185 |
+| 3 controllers, ns a record | 179, 179, 182 | 143, 143, 147 |
+| time to block, p50 (ms) | 514, 512, 512 | 511, 511, 511 |
+| p99 | 663, 630, 669 | 660, 656, 662 |
+
+The goals were 50 and 35 ns, and both are missed. The changes were not timed one by one:
+
+- From 100 edges on, commits that only confirm go every 400 ms, and installations wait for the second's report. An operator's change does not wait. An edge that silently loses the leader can wait 600 ms for a rule, as it already could among 400.
+- A save appends the filters that changed. The set is written whole once the changes are twice its size.
+- A second's report visits only the filters that had something counted. A posted line takes one look-up, where it took up to 35.
+- An enforcer's timers are made anew before they fire. One that is only reset to a later time still wakes tokio's wheel.
+- A broadcast walks the connected peers of one role, and not all links.
+- Old reports wait in temporary files, and an enforcer lets go of its configuration.
+
+### What stands in the way
+
+An enforcer's profile is flat: a quarter kernel, a tenth tokio, a tenth the counters, and no other part over 6%. A wake-up is mostly cold misses, and there is still one for each flood. Each posted line costs 1 to 2 µs between JSON, its meter and its report. An idle enforcer with 13,500 rows among 470 nodes had 5.2 MiB of private memory before the last two changes, of which 0.95 was the program's relocations and 0.53 its stack. Half of that was not reached.
+
+| tried or weighed | result |
+| --- | --- |
+| One worker thread for a controller. | Not built. A write to 2,000 edges would take 38 ms on one thread, and a slow task would hold up the heartbeats. |
+| A follower holds what a speaking leader has sent for 600 ms. | An edge that has lost the leader would wait that long whenever the commit is slow, and a test holds it to 260 ms. It holds for 160 ms. |
+| Pings in the second's report. | Not built. All edges report at once, so their round trips would be the worst for finding true time. |
