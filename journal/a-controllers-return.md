@@ -14,6 +14,7 @@ Serving at once would lose records. The manual has operators replace disks in tu
 | Each file notes when it last copied from each peer. | That is true of the file however old it is, so a controller that has its disk needs only what ended since. |
 | Peers say what they have copied from each other, and say nothing while they are copying. | A new disk may serve without the records that two others hold. The next new disk then finds no such word, and waits for everything. |
 | A new disk begins before the log has caught up. | That had taken 4 s. |
+| A copy has what the peer has yet to save. | Details are saved once a minute. With the early start, disks that were replaced a second apart lost a lasting attack's drops, and a test failed. Only timing had saved them before. |
 | A peer that was itself being filled is gone through again. | It may since have got old records. |
 
 A controller serves early only if more than a page is left, so a short history is copied first, as before. Until it has everything it lists itself as `unheard`, and gives no backup.

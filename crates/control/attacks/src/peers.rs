@@ -23,6 +23,7 @@ use tokio::sync::oneshot;
 use crate::Portraits;
 use crate::copying::Page;
 use crate::curve::Steps;
+use crate::driver::follow_ledger;
 use crate::record::Record;
 use crate::recorder::{Recorder, Sources, Tell};
 use crate::totals::Sums;
@@ -448,14 +449,32 @@ impl Attacks {
                 )
             }
             Question::Copy(parts) => {
+                let unsaved = self.savable(&parts).await?;
                 self.on_disk(move |database| {
-                    let get =
-                        |(id, began_at, steps): &Part| store::get_begun(database, id, *began_at, steps, None);
-                    parts.iter().map(get).filter_map(Result::transpose).collect()
+                    let get = |((id, began_at, steps), unsaved): (&Part, _)| {
+                        store::get_begun(database, id, *began_at, steps, unsaved)
+                    };
+                    parts.iter().zip(unsaved).map(get).filter_map(Result::transpose).collect()
                 })
                 .await
             }
         }
+    }
+
+    /// What this controller has yet to save of each part. Its disk may be replaced as soon as the copy has been made. `None` if
+    /// some attack seems to go on, and no leader can confirm that.
+    async fn savable(&self, parts: &[Part]) -> Option<Vec<Option<Record>>> {
+        let asked_at = self.controller.now();
+        let is_doubted = {
+            let recorder = self.recorder();
+            !recorder.is_current(asked_at) && parts.iter().any(|(id, ..)| recorder.goes_on(id))
+        };
+        if is_doubted {
+            self.controller.read(|_, _| ()).await.ok()?;
+            follow_ledger(self).await;
+            self.recorder().handle_current(asked_at);
+        }
+        Some(parts.iter().map(|(id, ..)| self.with_sources(|it, sources| it.savable(id, sources))).collect())
     }
 
     async fn with_unsaved(&self, saved: Vec<Record>) -> Option<Vec<Record>> {
