@@ -3,7 +3,7 @@
 
 use std::net::SocketAddr;
 
-use floodwall_exporters::{Exporters, Flows, Settings};
+use floodwall_exporters::{Batch, Exporters, Place, Settings};
 use floodwall_flow::Decoder;
 use floodwall_fuzz::{START, plans, sample, steps};
 use floodwall_model::{Class, Instant};
@@ -14,10 +14,10 @@ const PAUSES_MS: [i64; 8] = [0, 1, 20, 100, 400, 1_000, 2_500, 20_000];
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut exporters = Exporters::new(Settings::default(), Decoder::default(), Instant(0), START);
     let mut sketcher = Sketcher::new(plans());
-    let mut count = |flow: &Flows| {
-        let Flows { records, start, end, rate, .. } = *flow;
-        assert!(start <= end && rate > 0 && !records.is_empty());
-        for record in records {
+    let mut count = |batch: &Batch| {
+        assert!(!batch.records.is_empty() && batch.records.len() == batch.places.len());
+        for (record, &Place { start, end, rate, .. }) in batch.iter() {
+            assert!(start <= end && rate > 0);
             let class = Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment);
             let (dst, packets, bytes) = (record.dst, record.packets, record.bytes);
             let sample = Sample { class, start, end, packets, bytes, rate, ..sample(dst) };
