@@ -57,7 +57,7 @@ pub fn plans() -> Plans {
         from: 0,
         customers,
         shards: 1,
-        members,
+        members: members.into(),
         policy: Policy::default(),
     }))
 }
