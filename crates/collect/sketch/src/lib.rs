@@ -24,7 +24,7 @@ mod summary;
 mod units;
 mod varint;
 
-pub use links::LinkCounts;
+pub use links::{LinkCounts, bits_and_margin};
 pub use peaks::{HELD_SECONDS, Peak, Peaks};
 pub use sample::{Sample, Treatment};
 pub use sketch::{Entry, Sketch, Writer};

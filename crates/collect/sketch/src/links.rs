@@ -2,11 +2,13 @@
 //!
 //! They travel inside [`Sketch`]es. So copies, resends, closes, replicas and saved minutes treat them as they treat the rest.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BinaryHeap, HashMap};
 use std::net::IpAddr;
 
 use bytes::Bytes;
-use floodwall_model::{Count, LinkId, Plan, Protocol};
+use floodwall_model::{Count, Link, LinkId, Plan, Protocol, bits_on_link};
 use serde::{Deserialize, Serialize};
 
 use crate::summary::{heaviest, sums};
@@ -18,6 +20,34 @@ pub(crate) type ByProtocol = [Count; 6];
 
 /// In a line's flags, it says that another router's address follows.
 const NEW_ROUTER: u8 = 1 << 7;
+/// So many standard deviations of the sampling are taken for sure.
+const DEVIATIONS: f64 = 4.0;
+/// A record counts in its last second only, so packets also tell how many samples there were. No router samples more thinly.
+const THINNEST_RATE: u64 = 1 << 16;
+const FULL_PACKET_BITS: f64 = 8.0 * 1520.0;
+
+/// The bits that a count took on its link, and by how many chance may have missed them.
+pub fn bits_and_margin(count: Count, at_least: f64) -> (f64, f64) {
+    let bits = bits_on_link(count.volume()) as f64;
+    let samples = count.records.max(count.packets / THINNEST_RATE).max(1) as f64;
+    // Samples of unlike sizes vary more, and at most as if all their bits were in full packets.
+    let weight = (FULL_PACKET_BITS * count.packets as f64).max(bits) / samples;
+    (bits, DEVIATIONS * (weight * bits.max(at_least)).sqrt())
+}
+
+/// Whether a window's answer needs a link that has had these counts.
+fn is_wanted(scope: &Scope, link: &Link<'_>, counts: &ByProtocol) -> bool {
+    match scope {
+        Scope::Link(only) => *only == link.id,
+        Scope::BusyLinks(thousandths, others) => {
+            let (count, line) =
+                (counts.iter().copied().sum::<Count>(), (link.speed / 1000 * thousandths) as f64);
+            let (bits, margin) = bits_and_margin(count, line);
+            (count.packets > 0 && bits + margin >= line) || others.binary_search(&link.id).is_ok()
+        }
+        _ => true,
+    }
+}
 
 /// A line for each link, in order: a byte with a bit for each protocol that has traffic, the router's address if that has
 /// changed, the index, and those protocols' counts.
@@ -77,24 +107,27 @@ impl LinkCounts {
     /// `None` if there are no parts.
     pub(crate) fn sum<'a>(parts: impl Iterator<Item = &'a Self>) -> Option<Self> {
         let mut parts = Vec::from_iter(parts.map(|part| part.iter().peekable()));
-        let mut next: std::collections::BinaryHeap<_> = (parts.iter_mut().enumerate())
-            .filter_map(|(at, it)| Some(std::cmp::Reverse((it.peek()?.0, at))))
-            .collect();
+        let mut next: BinaryHeap<_> =
+            (parts.iter_mut().enumerate()).filter_map(|(at, it)| Some(Reverse((it.peek()?.0, at)))).collect();
         next.peek()?;
         let merged = std::iter::from_fn(|| {
             let (link, mut sum) = (next.peek()?.0.0, ByProtocol::default());
-            while let Some(&std::cmp::Reverse((_, at))) = next.peek().filter(|it| it.0.0 == link) {
-                next.pop();
-                sum.iter_mut().zip(parts[at].next()?.1).for_each(|(sum, count)| *sum += count);
-                next.extend(parts[at].peek().map(|(link, _)| std::cmp::Reverse((*link, at))));
+            // A router's lines mostly come from one part, which then stays on top.
+            while let Some(mut top) = next.peek_mut().filter(|it| it.0.0 == link) {
+                let part = &mut parts[top.0.1];
+                sum.iter_mut().zip(part.next()?.1).for_each(|(sum, count)| *sum += count);
+                match part.peek() {
+                    Some((link, _)) => top.0.0 = *link,
+                    None => _ = PeekMut::pop(top),
+                }
             }
             Some((link, sum))
         });
         Some(merged.collect())
     }
 
-    /// Its routers' links that all the plans have, the idle ones too. One that some lack was not counted throughout.
-    pub(crate) fn declared_in(&self, plans: &[&Plan]) -> Self {
+    /// Its routers' links in a scope that all the plans have, the idle ones too. One that some lack was not counted throughout.
+    pub(crate) fn declared_in(&self, plans: &[&Plan], scope: &Scope) -> Self {
         let Some((first, others)) = plans.split_first() else { return Self::default() };
         let [first, others] =
             [std::slice::from_ref(first), others].map(|it| it.iter().map(|it| &it.policy.exporters));
@@ -106,16 +139,16 @@ impl LinkCounts {
             Vec::from_iter(others.filter(|it| it.routers.digest() != digest).map(|it| it.link_finder()));
         let lines = Vec::from_iter(self.iter());
         let of_router = lines.chunk_by(|one, next| one.0.router == next.0.router).flat_map(|own| {
-            let declared =
-                routers.get(&own[0].0.router).into_iter().flat_map(|it| it.links()).map(|it| it.id);
-            let lasting = declared.filter(|id| others.iter().all(|find| find(*id).is_some()));
+            let declared = routers.get(&own[0].0.router).into_iter().flat_map(|it| it.links());
+            let lasting = declared.filter(|link| others.iter().all(|find| find(link.id).is_some()));
             let counts =
                 |id| own.binary_search_by_key(&id, |it| it.0).map(|at| own[at].1).unwrap_or_default();
-            own.first()
-                .copied()
-                .filter(|it| it.0.index == 0)
-                .into_iter()
-                .chain(lasting.map(move |id| (id, counts(id))))
+            let counted = lasting.map(move |link| (counts(link.id), link));
+            own.first().copied().filter(|it| it.0.index == 0).into_iter().chain(
+                counted
+                    .filter(|(counts, link)| is_wanted(scope, link, counts))
+                    .map(|(counts, link)| (link.id, counts)),
+            )
         });
         of_router.collect()
     }
@@ -131,7 +164,7 @@ impl LinkCounts {
         for (link, counts) in self.iter() {
             if link.index == 0 {
                 unknown = Some((link, counts));
-            } else if *scope == Scope::All || *scope == Scope::Link(link) {
+            } else if matches!(scope, Scope::All | Scope::BusyLinks(..)) || *scope == Scope::Link(link) {
                 let doubts = unknown.filter(|it| it.0 == link.unknown()).map(|it| it.1).unwrap_or_default();
                 let each = wanted.clone().map(|it| {
                     let doubt = doubts[it as usize];

@@ -8,7 +8,7 @@ use floodwall_model::{Count, Plan, regions, subnet_of, touching};
 use ipnet::IpNet;
 
 use crate::summary::plain;
-use crate::{Findings, LinkCounts, MINUTE_BOUND, Question, Sketch, Summary, WINDOW_BOUND};
+use crate::{Findings, LinkCounts, MINUTE_BOUND, Question, Scope, Sketch, Summary, WINDOW_BOUND};
 
 type Making = Box<dyn FnOnce() -> Sketch + Send>;
 
@@ -77,7 +77,8 @@ impl Snapshot {
     pub fn find(&self, question: &Question) -> Findings {
         let Some(plan) = self.plan() else { return Summary::default().find(question, None) };
         if let Some(breakdown) = question.breakdown.as_ref().filter(|it| it.is_of_links()) {
-            let links = self.sum().links().map(|it| it.declared_in(&[plan])).unwrap_or_default();
+            let links =
+                self.sum().links().map(|it| it.declared_in(&[plan], &breakdown.scope)).unwrap_or_default();
             let (rows, covered) = links.find(breakdown);
             return Findings { total: self.sum().total, rows, covered, ..Findings::default() };
         }
@@ -117,6 +118,6 @@ impl Snapshot {
         let links = LinkCounts::sum(sums.iter().filter_map(|part| part.sum().links()));
         minute
             .with_lasting_rows(&plans)
-            .with_links(links.map(|it| it.declared_in(&plans)).unwrap_or_default())
+            .with_links(links.map(|it| it.declared_in(&plans, &Scope::All)).unwrap_or_default())
     }
 }

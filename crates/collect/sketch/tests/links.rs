@@ -106,3 +106,25 @@ fn a_link_counts_from_its_plans_first_second_and_is_in_no_minute_that_it_has_onl
     assert_eq!([29, 30].map(|epoch| windows[epoch].find(&by_link()).covered.upper.packets), [10, 20]);
     assert_eq!(packets(saved(&windows).find(&by_link(), None)), [("192.0.2.1#1".into(), [590, 0])]);
 }
+
+#[test]
+fn only_links_that_may_be_over_a_share_of_their_speed_are_busy_but_others_can_be_named() {
+    let plans = Plans::new(with_links(&[1, 2, 3, 4], 1, 0));
+    // Each has 2^30 bits a second, and these are 95%, 49% and 0.5% of that.
+    let records =
+        [(1, 1770), (2, 910), (3, 10)].into_iter().flat_map(|(index, count)| (0..count).map(move |_| index));
+    let samples =
+        Vec::from_iter(records.map(|index| (ROUTER.into(), by(index, [10, 0, 0, 1], [5000; 2], 100))));
+    let window = &windows(&plans, &samples)[5];
+    let busy = |thousandths, named: &[u32]| {
+        let named =
+            named.iter().map(|index| floodwall_model::LinkId { router: ROUTER.into(), index: *index });
+        let scope = Scope::BusyLinks(thousandths, named.collect());
+        let question =
+            Question::rows(Breakdown { by: By::Interface, protocol: None, scope, limit: usize::MAX });
+        packets(window.find(&question))
+    };
+    let all = packets(window.find(&by_link()));
+    assert_eq!([busy(900, &[]), busy(500, &[])], [&all[..1], &all[..2]]);
+    assert_eq!(busy(1000, &[2, 3, 4]), all);
+}

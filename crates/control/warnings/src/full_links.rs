@@ -10,15 +10,10 @@ use floodwall_model::{
     Count, Epoch, Link, LinkId, Missing, MissingKind, Plan, Time, Unit, Volume, bits_on_link,
 };
 use floodwall_rules::{Concern, EndedBy, Finding, Warning, WarningNews, Warnings};
-use floodwall_sketch::{Bounds, Key};
+use floodwall_sketch::{Bounds, Key, bits_and_margin};
 
 /// A link must be over its share for at least so long. One with few samples may need up to the second number to be sure of.
 const SPANS: [usize; 2] = [5, 60];
-/// So many standard deviations of the sampling are taken for sure.
-const DEVIATIONS: f64 = 4.0;
-/// A record counts in its last second only, so packets also tell how many samples there were. No router samples more thinly.
-const THINNEST_RATE: u64 = 1 << 16;
-const FULL_PACKET_BITS: f64 = 8.0 * 1520.0;
 const CALM_SECONDS: u32 = 300;
 /// An alert's figures are renewed this often, or while it lacks a description, every second number of seconds.
 const RENEWED_SECONDS: [Epoch; 2] = [30, 3];
@@ -43,15 +38,6 @@ struct Course {
 
 #[derive(Default)]
 pub(crate) struct FullLinks(BTreeMap<LinkId, Course>);
-
-/// The bits that a count took on its link, and by how many chance may have missed them.
-fn bits_and_margin(count: Count, at_least: f64) -> (f64, f64) {
-    let bits = bits_on_link(count.volume()) as f64;
-    let samples = count.records.max(count.packets / THINNEST_RATE).max(1) as f64;
-    // Samples of unlike sizes vary more, and at most as if all their bits were in full packets.
-    let weight = (FULL_PACKET_BITS * count.packets as f64).max(bits) / samples;
-    (bits, DEVIATIONS * (weight * bits.max(at_least)).sqrt())
-}
 
 impl Course {
     /// The sums of the busy seconds in a row that end with one, from the shortest on.

@@ -1,6 +1,7 @@
 //! Reads the links' windows: each once while it is new, and again when it has settled.
 //!
 //! The first reading is what makes an alert prompt. The second is the only one that sees the flows which a router held back.
+//! Replicas give only the links that are near their share or have an alert, since nearly all are neither.
 
 use std::time::Duration;
 
@@ -91,10 +92,14 @@ impl Cursors {
         epoch: Epoch,
         is_settled: bool,
     ) -> Result<(), Error> {
-        let all = Breakdown { by: By::Interface, protocol: None, scope: Scope::All, limit: usize::MAX };
+        let (Some(share), warnings) = (plan.policy.link_alert, watcher.warnings()) else { return Ok(()) };
+        let mut alerted = Vec::from_iter(warnings.all().filter_map(|it| link_of(it)));
+        alerted.sort_unstable();
+        let scope = Scope::BusyLinks(share.of(1000), alerted);
+        let all = Breakdown { by: By::Interface, protocol: None, scope, limit: usize::MAX };
         let view = watcher.reader.ask(Period::Window(epoch), &Question::rows(all)).await?;
         let second = Second { epoch, is_settled, missing: &view.missing, rows: &view.answer.rows };
-        self.links.handle_second(&second, plan, &watcher.warnings());
+        self.links.handle_second(&second, plan, &warnings);
         Ok(())
     }
 }

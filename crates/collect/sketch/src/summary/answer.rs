@@ -130,7 +130,9 @@ impl<'a> Search<'a> {
         }
         let all = summary.cells.iter().map(|cell| (cell, cell.subnet));
         let parts: Vec<_> = match scope {
-            Scope::All | Scope::Customer(_) | Scope::Link(_) => all.filter(|part| self.takes(part)).collect(),
+            Scope::All | Scope::Customer(_) | Scope::Link(_) | Scope::BusyLinks(..) => {
+                all.filter(|part| self.takes(part)).collect()
+            }
             Scope::Network(target) | Scope::Part(_, target) => self.overlapping(target.trunc()).collect(),
         };
         let parts = || parts.iter().copied();

@@ -35,6 +35,8 @@ pub enum Scope {
     /// One customer's part of a network.
     Part(String, IpNet),
     Link(LinkId),
+    /// The links that chance leaves room to be over so many thousandths of their speed in a window, and these others, which are in order.
+    BusyLinks(u64, Vec<LinkId>),
 }
 
 impl Scope {
@@ -48,7 +50,7 @@ impl Scope {
 
     /// Whether it holds any of a customer's traffic to a target.
     pub fn overlaps(&self, customer: &str, target: IpNet) -> bool {
-        !matches!(self, Self::Link(_))
+        !matches!(self, Self::Link(_) | Self::BusyLinks(..))
             && self.customer().is_none_or(|name| name == customer)
             && self.network().is_none_or(|network| network.contains(&target) || target.contains(&network))
     }

@@ -88,7 +88,7 @@ pub(super) async fn minute(
     }
     let breakdown = filters.breakdown(&api)?;
     let subjects = match breakdown.scope.clone() {
-        Scope::All => vec![],
+        Scope::All | Scope::BusyLinks(..) => vec![],
         Scope::Link(link) => vec![Subject::Link(link)],
         Scope::Customer(name) => vec![Subject::Customer(name)],
         Scope::Network(network) => vec![Subject::Network(network)],

@@ -71,7 +71,7 @@ impl Traffic {
         let plans = self.reader.replicas.aggregators.0.plans_or_files();
         let customers = &plans.at(epoch).customers;
         match scope {
-            Scope::All => None,
+            Scope::All | Scope::BusyLinks(..) => None,
             Scope::Link(link) => {
                 plans.at(epoch).policy.exporters.link_finder()(*link).is_none().then_some("It is no link.")
             }
