@@ -215,8 +215,7 @@ took over work from three replicas: the alarm lane is a fifth of its time, and k
 keeps one second, about 7 MiB. Having the allocator return freed pages at once gave 58 MiB, for a fifth more processor time in
 one run.
 
-Not tried: taking attribution's volumes from the alarm lane's exact sums, which would remove its queue, but leaves ports and
-networks to a thin sample; and sleeping through the replicas' messages between ticks, which would bias the measuring of true time.
+Attributions have since [moved into the alarm lane](lanes-of-a-collector.md), which removed their queue. Not tried: sleeping through the replicas' messages between ticks, which would bias the measuring of true time.
 
 ## The lanes on threads of their own
 

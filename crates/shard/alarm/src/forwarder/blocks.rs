@@ -21,8 +21,9 @@ const MOST_BYTES: usize = 256 << 20;
 const MARGIN: Duration = Duration::from_secs(4);
 /// What has been needed is taken to be needed again for one to two times this long.
 const NEEDED_FOR: Duration = Duration::from_secs(600);
-/// Fewer bytes are not worth a file.
+/// Fewer bytes are not worth a file, and a collector that keeps fewer than the second number needs none.
 const LEAST_SHELVED: usize = 1 << 20;
+const FEW_KEPT: usize = 4 << 20;
 /// What has not come back from the shelf in this time is lost.
 const LONGEST_RECALL: Duration = Duration::from_secs(5);
 
@@ -159,7 +160,7 @@ impl Blocks {
     /// The blocks to write to the shelf, in order.
     pub fn due_for_shelf(&self) -> Vec<(u64, Bytes)> {
         let unshelved = self.all.range((self.first_unshelved - self.first) as usize..);
-        let idle = unshelved.take_while(|block| self.is_idle(block));
+        let idle = unshelved.take_while(|block| self.bytes > FEW_KEPT && self.is_idle(block));
         match idle.clone().map(|block| block.body.len()).sum::<usize>() {
             ..LEAST_SHELVED => Vec::new(),
             _ => (self.first_unshelved..).zip(idle.map(|block| block.body.clone())).collect(),
