@@ -11,7 +11,7 @@ use floodwall_model::{Count, Epoch, Plan, ShardId};
 use crate::address::Address;
 use crate::by_class::ByClass;
 use crate::log::{Log, Piece};
-use crate::routes::{Route, Routes};
+use crate::routes::{Route, RoutesByPlan};
 use crate::sketch::{Key, Writer};
 use crate::{COLLECTOR_BOUND, Sketch};
 
@@ -28,8 +28,7 @@ pub trait Encode: Default {
 
 #[derive(Default)]
 pub struct Encoder {
-    /// Of the plan that was last used.
-    routes: Option<Routes>,
+    routes: RoutesByPlan,
     sorting: Log,
     /// That of each piece of the log in hand, for IPv4 and IPv6.
     found: [Vec<Route>; 2],
@@ -46,8 +45,7 @@ impl Encode for Encoder {
         (unspent, spend): (Count, fn(u64) -> u64),
         out: &mut Vec<(ShardId, Sketch)>,
     ) -> Count {
-        let routes = self.routes.get_or_insert_with(|| Routes::of(plan));
-        routes.follow(plan);
+        let routes = self.routes.of(plan, epochs.start);
         log.sort(&mut self.sorting);
         let [v4, v6] = &mut self.found;
         routes.find(&log.v4, v4);
