@@ -103,7 +103,7 @@ pub(crate) fn pages(
             let (sum, owner) = entries.entry(key).or_default();
             (*sum, *owner) = (add(*sum, counts), owners.id_of(customer));
         }
-        for nested in customers.inside(prefix).map(|row| row.prefix) {
+        for nested in customers.rows().inside(prefix).map(|row| row.prefix) {
             if nested != prefix && summary.is_whole_rows(nested) {
                 entries.entry(key_of(nested, NOBODY)).or_default();
             }

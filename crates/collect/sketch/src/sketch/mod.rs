@@ -13,7 +13,7 @@ mod writer;
 use std::ops::Range;
 
 use bytes::Bytes;
-use floodwall_model::{Class, Count, Epoch};
+use floodwall_model::{Class, Count, Epoch, subnet_of};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -84,6 +84,11 @@ pub struct Entry<'a> {
 }
 
 impl Entry<'_> {
+    /// Its subnet, or its row's prefix if that is narrower or it is a spray.
+    pub(crate) fn subnet_in(&self, row: IpNet) -> IpNet {
+        Some(subnet_of(self.target.addr())).filter(|it| !self.is_spray() && row.contains(it)).unwrap_or(row)
+    }
+
     #[inline]
     pub(crate) fn is_spray(&self) -> bool {
         self.target.prefix_len()

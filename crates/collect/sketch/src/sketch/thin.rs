@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use floodwall_model::{Class, Count, Level, Plan, Row, subnet_of};
+use floodwall_model::{Class, Count, Plan, Row, subnet_of};
 use ipnet::IpNet;
 
 use super::{Entry, SEVERAL_PLANS, Sketch, Writer};
@@ -22,13 +22,12 @@ impl Sketch {
         if self.plan != plan.version && self.plan != SEVERAL_PLANS {
             return self;
         }
-        let row_of = |entry: &Entry| plan.customers.row_around(entry.target);
+        let row_of = |entry: &Entry| plan.customers.rows().around(entry.target);
         let is_light = |entry: &Entry| entry.sum.within(allowed);
         if self.hosts > FEW_HOSTS.0.max(self.counters / FEW_HOSTS.1) {
             self = self.folded(|entry| {
                 let row = (entry.floor.is_none() && is_light(entry)).then(|| row_of(entry))??;
-                is_far_from_limit(entry.sum, row, seconds)
-                    .then(|| row.target(Level::Subnet, entry.target.addr()))
+                is_far_from_limit(entry.sum, row.cells(), seconds).then(|| entry.subnet_in(row.prefix))
             });
         }
         if self.counters > ROW_SUBNETS && self.may_have_spray(plan) {
@@ -68,8 +67,11 @@ impl Sketch {
             entries += 1;
             if entries % ROW_SUBNETS == 0 {
                 let len = subnet_of(entry.target.addr()).prefix_len() - ROW_SUBNETS.ilog2() as u8 - 1;
-                may_have |=
-                    plan.customers.row_around(IpNet::new_assert(entry.target.addr(), len).trunc()).is_some();
+                may_have |= plan
+                    .customers
+                    .rows()
+                    .around(IpNet::new_assert(entry.target.addr(), len).trunc())
+                    .is_some();
             }
         });
         may_have

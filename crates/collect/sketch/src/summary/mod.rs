@@ -11,7 +11,7 @@ mod wanted;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use floodwall_model::{Count, Level, Plan};
+use floodwall_model::{Count, Plan};
 use ipnet::IpNet;
 
 pub use cell::{Cell, Line};
@@ -64,17 +64,16 @@ impl Summary {
                 total += sum;
                 return;
             }
-            let Some(row) = plan.customers.row_around(target) else {
+            let Some(row) = plan.customers.rows().around(target) else {
                 return;
             };
-            let subnet =
-                row.target(if entry.is_spray() { Level::Prefix } else { Level::Subnet }, target.addr());
+            let subnet = entry.subnet_in(row.prefix);
             total += sum;
-            if only_for.is_some_and(|question| !question.concerns(subnet, &row.customer)) {
+            if only_for.is_some_and(|question| !question.concerns(subnet, row.customer())) {
                 return;
             }
-            let neighbour = cells.last().map(|cell| &cell.customer).filter(|name| ***name == *row.customer);
-            let customer = neighbour.cloned().unwrap_or_else(|| Arc::from(&*row.customer));
+            let neighbour = cells.last().map(|cell| &cell.customer).filter(|name| ***name == *row.customer());
+            let customer = neighbour.cloned().unwrap_or_else(|| Arc::from(row.customer()));
             let host = floor.is_none().then(|| target.addr());
             let lines = lines.iter().map(|&(class, count)| Line { host, class, count }).collect();
             let (floor, listed_whole) = (floor.unwrap_or_default(), floor.is_none());

@@ -3,7 +3,7 @@
 //! Most need no host and no floor, so one pass over the window's sum gives them, at a fraction of a summary's cost. One by host needs
 //! a summary of only the subnets that list one.
 
-use floodwall_model::{ClassSet, Count, Plan, Protocol, Row, subnet_of};
+use floodwall_model::{ClassSet, Count, Plan, Protocol, subnet_of};
 
 use super::answer::{classes_of, shortened};
 use super::question::sums;
@@ -19,7 +19,7 @@ pub(crate) fn find(window: &Sketch, question: &Question, plan: &Plan) -> Option<
     if !question.targets.is_empty() || !question.classes.is_empty() || window.plan != plan.version {
         return None;
     }
-    let row_of = |entry: &Entry| plan.customers.row_around(entry.target);
+    let row_of = |entry: &Entry| plan.customers.rows().around(entry.target);
     let rows = match by {
         By::Interface => return None,
         By::Host => {
@@ -38,7 +38,7 @@ pub(crate) fn find(window: &Sketch, question: &Question, plan: &Plan) -> Option<
         By::Subnet => sums_by(window, *protocol, |entry| Some(subnet_of(entry.target.addr())), Key::Network)?,
         By::Prefix => sums_by(window, *protocol, |entry| row_of(entry).map(|row| row.prefix), Key::Network)?,
         By::Customer => {
-            let name = |entry: &Entry| row_of(entry).map(|row: &Row| row.customer.as_str());
+            let name = |entry: &Entry| row_of(entry).map(|row| row.customer());
             sums_by(window, *protocol, name, |name| Key::Customer(name.into()))?
         }
         By::Protocol => {

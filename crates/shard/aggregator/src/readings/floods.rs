@@ -234,7 +234,7 @@ impl Floods {
 
     /// The targets of the whole cluster whose filters may have hit a narrower row lately.
     pub(super) fn over_rows(&self, plan: &Plan) -> impl Iterator<Item = IpNet> {
-        let has_row = |target: &IpNet| plan.customers.inside(*target).any(|row| row.prefix != *target);
+        let has_row = |target: &IpNet| plan.customers.rows().inside(*target).any(|row| row.prefix != *target);
         self.networks.keys().copied().filter(|target| !self.unruled.contains(target)).filter(has_row)
     }
 

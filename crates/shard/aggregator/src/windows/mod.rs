@@ -277,7 +277,8 @@ impl Windows {
 /// The plan that names a window's rows: the one under which all of it was counted, or else that of its second.
 /// A window can outlive that plan here, and then keeps it.
 fn plan_of(plans: &Plans, epoch: Epoch, window: &Window) -> Arc<Plan> {
-    let is_only_one = |plan: &&Arc<Plan>| window.plans() == Some((plan.version, plan.version));
+    let counted_under = window.plans();
+    let is_only_one = |plan: &&Arc<Plan>| counted_under == Some((plan.version, plan.version));
     window.counts.plan().into_iter().chain(plans.iter()).find(is_only_one).unwrap_or(plans.at(epoch)).clone()
 }
 
