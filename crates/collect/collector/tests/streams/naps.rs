@@ -47,7 +47,6 @@ async fn settled_twins_that_become_two_routers_add_up_and_are_blocked() {
         let mut rig =
             Rig::start(&[Export { seed: 1, borrows: 0..CHANGE, ..first.second() }, first], 90).await;
         rig.run_until(END + 6_000).await;
-        eprintln!("P {format:?} {:?}", rig.crossed_at);
         assert!(
             rig.crossed_at.is_some_and(|at| (CHANGE..CHANGE + 4_000).contains(&at)),
             "{:?}",
