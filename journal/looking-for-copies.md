@@ -20,7 +20,9 @@ These are milliseconds of processor time in each second, with 2,000 routers. Eac
 
 **Naps** (`dual/naps.rs`) make fewer look-ups. A copy has a feed's least series, and a filtered one soon has its least record. So only those two are looked up and remembered, until one turns up at a feed that is no known twin. A new feed is awake, as is one with few senders, long pauses or any other link. A filtered copy is linked a tick or two later than before, and `streams/naps.rs` holds that this is in time at 0.75 times a limit.
 
-A filtered copy that is seconds late must meet records that its original has slept through, so those are kept in a row. At first a feed indexed all of them whenever it woke. On the carrier's traffic feeds wake often enough that this was the largest cost left. It now indexes only those from the matching one on.
+A filtered copy that is seconds late must meet records that its original has slept through, so those go into a log. At first each feed had its own, and indexed all of it whenever it woke. On a crowded machine, whose pauses wake feeds, that indexing was the largest cost left, and on a whole tier-1 the cold writes were the second largest. All feeds now share one log, and index only from the matching record on.
+
+A flood of few distinct records matches at many routers by chance, and keeps them awake. They then cost what the second line does.
 
 | not built | why |
 | --- | --- |
