@@ -26,6 +26,8 @@ mod routers;
 mod script;
 mod siege;
 #[cfg(test)]
+mod sites;
+#[cfg(test)]
 mod staged;
 #[cfg(test)]
 mod storms;

@@ -20,9 +20,9 @@ const COLLECTORS: u32 = 3;
 /// This pair's answer leaves 0.93 times the limit, whose samples are often those of a leak that must be stopped.
 const AT_THE_LIMIT: &str = "busy web: a mimic behind resets";
 
-struct Played {
-    flood: Flood,
-    score: Score,
+pub(crate) struct Played {
+    pub(crate) flood: Flood,
+    pub(crate) score: Score,
     /// The flood's age at its first filter.
     first_ms: i64,
     /// Its filters, for people.
@@ -95,7 +95,7 @@ fn play(script: &Script) -> Vec<Played> {
     play_with(script, |_, _| {})
 }
 
-fn play_with(script: &Script, mut disturb: impl FnMut(&mut Cluster, Time)) -> Vec<Played> {
+pub(crate) fn play_with(script: &Script, mut disturb: impl FnMut(&mut Cluster, Time)) -> Vec<Played> {
     let seed = script.traffic.scenario().seed;
     let record = runtime(seed).block_on(async {
         let world = floodwall_fakes::World::new(seed, script.plan.members.to_vec());

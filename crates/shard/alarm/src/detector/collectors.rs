@@ -174,7 +174,14 @@ impl Collectors {
         self.streams.iter().all(|stream| stream.answered >= number || !stream.is_present(now))
     }
 
-    /// The same for half of them, which no one slow collector holds up.
+    /// Whether over two thirds of them carried it out so long ago that the others count as silent. They may hear nothing, and still be heard.
+    pub(super) fn has_only_stragglers(&self, number: u32, now: Time) -> bool {
+        let present = (0..).zip(&self.streams).filter(|(_, stream)| stream.is_present(now));
+        let is_prompt = |id| self.answered_at(id, number).is_some_and(|at| now.ms_since(at) > SILENT_MS);
+        3 * present.clone().filter(|(id, _)| is_prompt(*id)).count() > 2 * present.count()
+    }
+
+    /// Whether half of them have carried it out, which no one slow collector holds up.
     pub(super) fn have_most_answered(&self, number: u32, now: Time) -> bool {
         let present = self.streams.iter().filter(|stream| stream.is_present(now));
         2 * present.clone().filter(|stream| stream.answered >= number).count() >= present.count()

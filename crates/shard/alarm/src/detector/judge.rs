@@ -237,6 +237,7 @@ impl Detector {
         let (watch, asked_at) = track.asked;
         track.level == Level::Host
             || self.collectors.have_answered(watch, self.heard_until())
+            || self.collectors.has_only_stragglers(watch, self.heard_until())
             || self.heard_until().ms_since(asked_at) >= ANSWER_MS
     }
 
