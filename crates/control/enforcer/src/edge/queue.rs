@@ -22,6 +22,10 @@ const AHEAD: [Duration; 2] = [Duration::from_millis(30), Duration::from_millis(3
 /// A new flood's filter joins the routers' queue even when that is this much longer.
 const URGENT_AHEAD: Duration = Duration::from_millis(100);
 
+/// A change takes at most so many times the routes that it was reckoned at. Any more were announced again after a restart, and
+/// the routers may have them already.
+const MOST_MISJUDGED: usize = 4;
+
 /// The first goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Turn {
@@ -127,7 +131,8 @@ impl Queue {
 
     /// A real edge has taken this long to send so many updates and read its routes back.
     pub(super) fn handle_round(&mut self, took: Duration, sent: usize, free_routes: Option<usize>) {
-        let [sent, reckoned] = [sent, std::mem::take(&mut self.reckoned)].map(|it| self.time_for(it));
+        let reckoned = std::mem::take(&mut self.reckoned);
+        let [sent, reckoned] = [sent.min(MOST_MISJUDGED * reckoned), reckoned].map(|it| self.time_for(it));
         self.idle_at = Instant((self.idle_at + sent).0 - reckoned.as_micros() as i64);
         (self.ahead, self.free_routes) = ((2 * took).clamp(AHEAD[0], AHEAD[1]), free_routes);
     }
@@ -246,4 +251,43 @@ fn is_alike(one: Option<&Arc<Filter>>, other: Option<&Arc<Filter>>) -> bool {
         (&one.except, one.step(), &one.manual) == (&other.except, other.step(), &other.manual)
             && one.matches().eq(other.matches())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::{ClassSet, Plan};
+    use floodwall_policy::Guard;
+
+    use super::*;
+    use crate::edge::specimens::net;
+    use crate::wanted::Budget;
+
+    fn order(version: u64, targets: impl Iterator<Item = IpNet>) -> Order {
+        let filter = |target| Filter { classes: ClassSet::ALL, ..Filter::dropping("r".into(), target) };
+        let (customers, members, policy) = Default::default();
+        let plan = Plan { version: 1, from: 0, customers, shards: 1, members, policy };
+        Order {
+            version: Some(version),
+            changes: targets.map(|target| (target, Some(filter(target).into()))).collect(),
+            trusted: Vec::new(),
+            guard: Guard::new(&plan).into(),
+            authority: Authority::Current,
+            budget: Budget { ordinary: 2700, all: 3000 },
+            large: Vec::new(),
+            urgent: Vec::new(),
+            rules: 0,
+        }
+    }
+
+    #[test]
+    fn routes_that_are_announced_again_after_a_restart_hold_no_new_block_back() {
+        let settings = "kind = 'bgp'\napi = '127.0.0.1:1'\nflowspec = {}\nroutes_per_second = 250";
+        let (mut queue, now) = (Queue::new(toml::from_str(settings).unwrap(), Filters::new()), Instant(0));
+        queue.handle_order(order(1, net("10.0.0.0/21").subnets(32).unwrap()), now);
+        assert_eq!(queue.poll(now).unwrap().changes.len(), 2048);
+        queue.handle_round(Duration::from_millis(10), 2048, Some(652));
+        queue.handle_order(order(2, net("10.1.0.0/24").subnets(32).unwrap()), now);
+        let first = queue.poll(now).unwrap();
+        assert_eq!((first.changes.len(), first.version), (8, Some(1)));
+    }
 }
