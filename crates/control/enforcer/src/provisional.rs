@@ -42,7 +42,7 @@ pub(crate) struct Awaiting {
     /// When its newest proof arrived.
     arrived_at: Time,
     #[serde(skip)]
-    is_orphan: bool,
+    pub(crate) is_orphan: bool,
 }
 
 impl Awaiting {

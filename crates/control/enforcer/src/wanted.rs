@@ -183,6 +183,7 @@ impl Wanted {
         self.apply(update);
         if std::mem::replace(&mut self.settled_at, settled_at) != settled_at {
             self.provisional.handle_settlement(settled_at, instant);
+            self.drop_covered(|it| it.is_orphan);
         }
         self.keep_budget();
         true
@@ -382,14 +383,15 @@ impl Wanted {
         }
         touched.into_iter().for_each(|target| self.refresh(target));
         if has_cover {
-            self.drop_covered();
+            self.drop_covered(|_| true);
         }
     }
 
-    /// No commit will follow a provisional filter whose flood a cover has taken on, and its place may be needed.
-    fn drop_covered(&mut self) {
+    /// No commit will follow a provisional filter whose flood a cover has taken on, and its place may be needed. As an orphan, it
+    /// would have every edge send its warrant each second.
+    fn drop_covered(&mut self, may_go: impl Fn(&Awaiting) -> bool) {
         let is_covered = |target: &IpNet, it: &mut Awaiting| {
-            !self.committed.contains_key(target) && is_needless(&it.filter, &self.committed)
+            may_go(it) && !self.committed.contains_key(target) && is_needless(&it.filter, &self.committed)
         };
         let covered = Vec::from_iter(self.provisional.by_target.extract_if(is_covered).map(|(it, _)| it));
         covered.into_iter().for_each(|target| self.refresh(target));
@@ -423,7 +425,7 @@ impl Wanted {
         let (ordinary, budget) =
             (policy::places(&self.guard.policy, false), policy::places(&self.guard.policy, true));
         if self.filters.len() > policy::calm_places(&self.guard.policy) {
-            self.drop_covered();
+            self.drop_covered(|_| true);
         }
         if self.filters.len() > ordinary {
             let large = self.provisional.by_target.values().filter(|awaiting| awaiting.is_large).count();

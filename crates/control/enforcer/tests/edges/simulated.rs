@@ -520,3 +520,15 @@ async fn an_enforcer_that_is_stopped_comes_back_with_the_set_that_it_had_a_momen
     rig.restart(|world| world.isolate(ENFORCER)).await;
     assert_eq!(rig.targets(), [B]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_provisional_filter_that_a_committed_cover_stops_goes_at_the_settlement_and_is_no_orphan() {
+    let rig = Rig::start("kind = 'simulated'").await;
+    rig.install(1, &[]).await;
+    ["10.0.0.7/32", "10.0.9.7/32"].iter().for_each(|host| rig.push(1, 0, filter(host, &[Class::Udp])));
+    wait_ms(1500).await;
+    rig.change(1..2, &[filter("10.0.0.0/24", &[Class::Udp])], &[], rig.world.now());
+    wait_ms(1500).await;
+    assert_eq!(rig.targets(), ["10.0.0.0/24", "10.0.9.7/32"]);
+    assert_eq!(Vec::from_iter(rig.orphans().iter().map(|it| it.target)), [net("10.0.9.7/32")]);
+}

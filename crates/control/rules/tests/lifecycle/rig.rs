@@ -416,6 +416,10 @@ impl Rig {
         veto.is_some_and(|veto| veto.forbids(before, orphan.arrived_at))
     }
 
+    pub(crate) fn connect_an_edge(&mut self) {
+        self.decider.handle_new_edge(context!(self));
+    }
+
     pub(crate) fn lose_touch(&mut self) {
         self.decider.handle_out_of_touch();
     }

@@ -197,3 +197,15 @@ fn a_wide_filter_goes_on_an_earlier_assent_unless_its_replica_has_lost_a_collect
         assert_eq!(rig.provisional_without_a_new_assent(usize::MAX).len(), usize::from(is_sent));
     }
 }
+
+#[test]
+fn edges_that_connect_together_have_the_covers_sent_again_at_once_and_then_once_more() {
+    let mut rig = stormy();
+    rig.provisional();
+    let again = [(); 3].map(|()| {
+        rig.connect_an_edge();
+        rig.provisional().len()
+    });
+    rig.stall(100);
+    assert_eq!((again, rig.provisional().len()), ([50, 0, 0], 50));
+}
