@@ -8,7 +8,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, Changes, CustomerId, Era, Escalation, Level, Limit, Limits, List, Paged, Place, Recount,
+    Action, Changes, CustomerId, Era, Escalation, Level, Limit, Limits, List, Outline, Paged, Place, Recount,
     RowChanges, RowId, Rows,
 };
 
@@ -49,8 +49,7 @@ impl Row {
         self.tightest(target, Limits::chosen)
     }
 
-    /// Its part of a [plan's](crate::Plan::footprint).
-    pub fn footprint(&self) -> usize {
+    pub(crate) fn footprint(&self) -> usize {
         240 + 4 * self.customer.len()
             + 32 * self.limits.by_class.len()
             + 64 * self.limits.extras.iter().len()
@@ -98,6 +97,8 @@ pub struct Interior {
 #[derive(Clone, Debug, Default)]
 pub struct Customers {
     rows: Rows,
+    /// An edge has this in place of the rows and the ids.
+    outline: Option<Outline>,
     /// The places that were chosen by load, by row.
     pub(crate) places: Paged<IpNet, Place>,
     /// By their versions.
@@ -176,8 +177,25 @@ impl Customers {
         self.rows.count_of(name) > 0
     }
 
+    /// None so far, for an edge.
+    pub(crate) fn in_outline() -> Self {
+        Self { outline: Some(Outline::default()), ..Self::default() }
+    }
+
+    /// It takes a while, unless they are an edge's.
+    pub fn outline(&self) -> Outline {
+        self.outline.clone().unwrap_or_else(|| Outline::of(&self.rows))
+    }
+
+    /// A digest of all that the rows say.
+    pub(crate) fn print(&self) -> u64 {
+        self.outline.as_ref().map_or(self.rows.print(), |outline| outline.print)
+    }
+
     pub(crate) fn change_rows(&mut self, changes: RowChanges) {
-        if !changes.is_empty() {
+        if let Some(outline) = &mut self.outline {
+            outline.apply(changes);
+        } else if !changes.is_empty() {
             self.rows.apply(changes);
             self.interiors = Arc::default();
         }
@@ -185,7 +203,10 @@ impl Customers {
 
     pub(crate) fn changes_since(&self, earlier: &Self) -> CustomerChanges {
         CustomerChanges {
-            rows: self.rows.changes_since(&earlier.rows),
+            rows: match &self.outline {
+                Some(outline) => outline.changes_since(&earlier.outline()),
+                None => self.rows.changes_since(&earlier.rows),
+            },
             places: self.places.changes_since(&earlier.places),
             recounts: self.recounts.changes_since(&earlier.recounts),
             eras: self.eras.changes_since(&earlier.eras),
@@ -198,7 +219,9 @@ impl Customers {
         self.places.apply(places);
         self.recounts.apply(recounts);
         self.eras.apply(eras);
-        self.ids.apply(ids);
+        if self.outline.is_none() {
+            self.ids.apply(ids);
+        }
     }
 }
 
@@ -228,7 +251,7 @@ impl<'de> Deserialize<'de> for Customers {
 
 impl PartialEq for Customers {
     fn eq(&self, other: &Self) -> bool {
-        self.rows == other.rows
+        self.rows == other.rows && self.print() == other.print()
     }
 }
 

@@ -48,12 +48,21 @@ impl Difference {
 
     /// The plan that it makes, which shares all the rest with the earlier one. `None` if it changes another.
     pub fn apply(self, earlier: Option<&Plan>) -> Option<Plan> {
+        self.apply_to(earlier, Customers::default)
+    }
+
+    /// The same for an edge. Its plans have no rows, and only their [outline](Customers::outline).
+    pub fn apply_in_outline(self, earlier: Option<&Plan>) -> Option<Plan> {
+        self.apply_to(earlier, Customers::in_outline)
+    }
+
+    fn apply_to(self, earlier: Option<&Plan>, none: fn() -> Customers) -> Option<Plan> {
         let Self { version, after, from, shards, members, policy, customers: changes } = self;
         let earlier = earlier.filter(|_| after.is_some());
         if earlier.map(Plan::digest) != after {
             return None;
         }
-        let mut customers = earlier.map(|it| it.customers.clone()).unwrap_or_default();
+        let mut customers = earlier.map_or_else(none, |it| it.customers.clone());
         customers.apply(changes);
         let members = members.or_else(|| Some(earlier?.members.clone()))?;
         Some(Plan {
@@ -101,7 +110,7 @@ impl Plan {
         let mut rest =
             Policy { never_block: List::default(), trusted: List::default(), ..self.policy.clone() };
         rest.exporters.routers = List::default();
-        print_of(&(self.customers.rows().print(), self.shards, lists, rest))
+        print_of(&(self.customers.print(), self.shards, lists, rest))
     }
 
     /// Tells it from any other plan.
@@ -245,6 +254,7 @@ mod tests {
             let (members, policy, customers) = Default::default();
             let mut own = Plan { version: 0, from: 0, customers, shards: 2, members, policy };
             let (mut plain, mut versions) = (BTreeMap::new(), vec![(own.clone(), own.clone(), Ranges::new(None))]);
+            let mut edges = Difference::between(None, &own).apply_in_outline(None).unwrap();
             for (changes, moved, shards) in steps {
                 let earlier = own.clone();
                 own.change_rows(changes.iter().map(|(prefix, cells)| (*prefix, cells.map(|it| row(*prefix, it)))).collect());
@@ -260,6 +270,13 @@ mod tests {
                 let sent = postcard::from_bytes::<Difference>(&bytes).unwrap().apply(Some(&last)).unwrap();
                 sent.chart(&mut ranges, sent.changed_since(&last), None, route);
                 prop_assert_eq!(postcard::to_stdvec(&sent).unwrap(), postcard::to_stdvec(&own).unwrap());
+                edges = Difference::between(Some(&earlier), &own).apply_in_outline(Some(&edges)).unwrap();
+                let (cached, outline) = (Difference::between(None, &edges).apply(None).unwrap(), edges.customers.outline());
+                prop_assert!(edges.digest() == own.digest() && cached.customers == own.customers);
+                for target in &targets {
+                    prop_assert_eq!(outline.around(*target).map(|it| it.prefix), whole.customers.row_around(*target).map(|it| it.prefix));
+                    prop_assert!(outline.inside(*target).map(|it| it.customer()).eq(whole.customers.inside(*target).map(|it| &*it.customer)));
+                }
                 versions.push((sent, whole, ranges));
             }
             for (sent, whole, ranges) in &versions {

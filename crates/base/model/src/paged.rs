@@ -53,7 +53,11 @@ fn edit_part<K: Clone, T: Clone, R>(
 
 fn in_parts<K: Clone, T>(sorted: impl Iterator<Item = (K, T)>) -> Parts<K, Vec<(K, T)>> {
     let mut sorted = sorted.fuse();
-    let mut part = || Some(Vec::from_iter(sorted.by_ref().take(MOST * 3 / 4))).filter(|it| !it.is_empty());
+    let mut part = || {
+        let mut part = Vec::with_capacity(MOST * 3 / 4);
+        part.extend(sorted.by_ref().take(MOST * 3 / 4));
+        Some(part).filter(|it| !it.is_empty())
+    };
     std::iter::from_fn(|| part().map(|part| (part[0].0.clone(), part.into()))).collect()
 }
 

@@ -188,7 +188,7 @@ impl Plan {
     /// About how many bytes it costs a controller, which has each name in its log and its snapshot too. The
     /// controllers decide by this, so it is the same on every machine.
     pub fn footprint(&self) -> usize {
-        let rows = self.customers.rows().entries().map(|row| row.cells().footprint());
+        let rows = self.customers.rows().entries().map(|row| row.footprint());
         rows.sum::<usize>() + self.footprint_of_settings()
     }
 
@@ -253,6 +253,12 @@ impl Plans {
                 || if next.from < plan.from { EVERYWHERE.into() } else { next.differs_in(plan) };
             (next, &changed.get_or_init(differences)[..])
         })
+    }
+
+    /// Those whose nodes differ from the next one's, and the newest.
+    pub fn by_members(&self) -> impl Iterator<Item = &Arc<Plan>> {
+        let pairs = self.iter().zip(self.iter().skip(1));
+        pairs.filter(|(plan, next)| plan.members != next.members).map(|(plan, _)| plan).chain([&self.newest])
     }
 
     /// Where the newest plan differs from the one before.

@@ -33,17 +33,19 @@ pub fn regions(changed: impl IntoIterator<Item = IpNet>) -> Vec<IpNet> {
     Some(outermost(changed)).filter(|all| all.len() <= MOST_REGIONS).unwrap_or(EVERYWHERE.into())
 }
 
-/// A row without its prefix.
+/// A row without its prefix. Most customers have the same settings as many others.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Cells {
     print: u64,
-    row: Row,
+    pub(crate) customer: Box<str>,
+    pub(crate) settings: Arc<Row>,
 }
 
 impl Cells {
-    fn of(row: Row) -> Arc<Self> {
-        let row = Row { prefix: IpNet::default(), ..row };
-        Arc::new(Self { print: print_of(&row), row })
+    /// A digest of the row that has them on a prefix.
+    pub(crate) fn print_at(&self, prefix: IpNet) -> u64 {
+        let seed = self.print ^ u64::from(prefix.prefix_len()) ^ u64::from(prefix.max_prefix_len()) << 8;
+        xxh3_64_with_seed(&number(prefix.addr()).to_le_bytes(), seed)
     }
 }
 
@@ -71,36 +73,63 @@ impl Entry {
     }
 
     pub fn to_row(&self) -> Row {
-        Row { prefix: self.prefix, ..self.cells.row.clone() }
+        Row { customer: self.customer().into(), prefix: self.prefix, ..self.cells().clone() }
     }
 
-    /// The row with no true prefix, which takes no further memory.
+    /// The row with no customer and no true prefix, which takes no further memory.
     #[inline]
     pub fn cells(&self) -> &Row {
-        &self.cells.row
+        &self.cells.settings
     }
 
     pub fn customer(&self) -> &str {
-        &self.cells.row.customer
+        &self.cells.customer
+    }
+
+    /// Its part of a [plan's](crate::Plan::footprint).
+    pub fn footprint(&self) -> usize {
+        4 * self.customer().len() + self.cells().footprint()
     }
 
     fn print(&self) -> u64 {
-        let seed = self.cells.print
-            ^ u64::from(self.prefix.prefix_len())
-            ^ u64::from(self.prefix.max_prefix_len()) << 8;
-        xxh3_64_with_seed(&number(self.prefix.addr()).to_le_bytes(), seed)
+        self.cells.print_at(self.prefix)
     }
 }
 
 /// Rows to put and to remove, as they travel and are stored.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RowChanges {
-    cells: Vec<Row>,
+    settings: Vec<Row>,
+    /// A customer, and a place in `settings`.
+    cells: Vec<(Box<str>, u32)>,
     /// In order of prefix, each with a place in `cells`.
     rows: Changes<IpNet, u32>,
 }
 
 impl RowChanges {
+    /// They must be in order.
+    pub(crate) fn of<'a>(rows: impl Iterator<Item = (IpNet, Option<&'a Arc<Cells>>)>) -> Self {
+        let (mut settings, mut cells) = (Numbers::new(), Numbers::new());
+        let rows = rows.map(|(prefix, its)| (prefix, its.map(|it| cells.of(it)))).collect();
+        let cells = cells.into_values().map(|it| (it.customer.clone(), settings.of(&*it.settings))).collect();
+        Self { settings: settings.into_values().cloned().collect(), cells, rows }
+    }
+
+    /// In order, and each prefix once.
+    pub(crate) fn into_rows(self) -> impl Iterator<Item = (IpNet, Option<Arc<Cells>>)> {
+        let Self { settings, cells, mut rows } = self;
+        // Those of a damaged plan need not be as they were written.
+        rows.iter_mut().for_each(|(prefix, _)| *prefix = prefix.trunc());
+        rows.sort_unstable_by_key(|(prefix, _)| *prefix);
+        rows.dedup_by_key(|(prefix, _)| *prefix);
+        let settings = Vec::from_iter(settings.into_iter().map(|row| (print_of(&row), Arc::new(row))));
+        let cells = Vec::from_iter(cells.into_iter().map(|(customer, at)| {
+            let (print, settings) = settings.get(at as usize)?.clone();
+            Some(Arc::new(Cells { print: xxh3_64_with_seed(customer.as_bytes(), print), customer, settings }))
+        }));
+        rows.into_iter().map(move |(prefix, at)| (prefix, at.and_then(|at| cells.get(at as usize)?.clone())))
+    }
+
     pub fn len(&self) -> usize {
         self.rows.len()
     }
@@ -113,23 +142,41 @@ impl RowChanges {
     pub fn owners(&self) -> impl Iterator<Item = (IpNet, Option<&str>)> {
         self.rows
             .iter()
-            .map(|(prefix, at)| (*prefix, at.and_then(|at| Some(&*self.cells.get(at as usize)?.customer))))
+            .map(|(prefix, at)| (*prefix, at.and_then(|at| Some(&*self.cells.get(at as usize)?.0))))
+    }
+}
+
+/// Numbers distinct values from zero, in the order in which they come.
+struct Numbers<T>(foldhash::HashMap<T, u32>);
+
+impl<T: Eq + Hash> Numbers<T> {
+    fn new() -> Self {
+        Self(Default::default())
+    }
+
+    fn of(&mut self, value: T) -> u32 {
+        let next = self.0.len() as u32;
+        *self.0.entry(value).or_insert(next)
+    }
+
+    fn into_values(self) -> impl Iterator<Item = T> {
+        let mut all = Vec::from_iter(self.0);
+        all.sort_unstable_by_key(|(_, number)| *number);
+        all.into_iter().map(|(value, _)| value)
     }
 }
 
 impl FromIterator<(IpNet, Option<Row>)> for RowChanges {
     fn from_iter<I: IntoIterator<Item = (IpNet, Option<Row>)>>(changes: I) -> Self {
-        let (mut cells, mut known) = (Vec::new(), foldhash::HashMap::default());
-        let mut place = |row: Row| {
-            *known.entry(Row { prefix: IpNet::default(), ..row }).or_insert_with_key(|row| {
-                cells.push(row.clone());
-                cells.len() as u32 - 1
-            })
+        let (mut settings, mut cells) = (Numbers::new(), Numbers::new());
+        let mut place = |mut row: Row| {
+            let customer = std::mem::take(&mut row.customer).into();
+            cells.of((customer, settings.of(Row { prefix: IpNet::default(), ..row })))
         };
         let mut rows =
             Vec::from_iter(changes.into_iter().map(|(prefix, row)| (prefix.trunc(), row.map(&mut place))));
         rows.sort_by_key(|(prefix, _)| *prefix);
-        Self { cells, rows }
+        Self { settings: settings.into_values().collect(), cells: cells.into_values().collect(), rows }
     }
 }
 
@@ -252,25 +299,11 @@ impl Rows {
 
     /// Equal tables give equal bytes, however they were made.
     pub fn changes_since(&self, earlier: &Self) -> RowChanges {
-        let (mut cells, mut known) = (Vec::new(), foldhash::HashMap::default());
-        let mut place = |entry: &Entry| {
-            *known.entry(entry.cells.clone()).or_insert_with(|| {
-                cells.push(entry.cells().clone());
-                cells.len() as u32 - 1
-            })
-        };
-        let rows = self.differing(earlier).map(|(prefix, [_, is])| (prefix, is.map(&mut place))).collect();
-        RowChanges { cells, rows }
+        RowChanges::of(self.differing(earlier).map(|(prefix, [_, is])| (prefix, is.map(|it| &it.cells))))
     }
 
-    pub(crate) fn apply(&mut self, RowChanges { cells, mut rows }: RowChanges) {
-        // Those of a damaged plan need not be as they were written.
-        rows.iter_mut().for_each(|(prefix, _)| *prefix = prefix.trunc());
-        rows.sort_by_key(|(prefix, _)| *prefix);
-        rows.dedup_by_key(|(prefix, _)| *prefix);
-        let cells = Vec::from_iter(cells.into_iter().map(Cells::of));
-        let rows = rows.into_iter().map(|(prefix, at)| {
-            let cells = at.and_then(|at| cells.get(at as usize).cloned());
+    pub(crate) fn apply(&mut self, changes: RowChanges) {
+        let rows = changes.into_rows().map(|(prefix, cells)| {
             (prefix, cells.map(|cells| Entry { prefix, parent: NO_ROW, cells, row: OnceLock::new() }))
         });
         if self.is_empty() {

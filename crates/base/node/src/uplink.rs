@@ -79,8 +79,8 @@ impl Uplink {
         Self::start_with(Fetcher::open(&env, false).await, env).await
     }
 
-    /// The same for a node that needs no plan but the newest.
-    pub async fn start_on_newest(env: Env) -> Self {
+    /// The same for an edge, which gets only the newest plan, and only the outline of its rows.
+    pub async fn start_edge(env: Env) -> Self {
         Self::start_with(Fetcher::open(&env, true).await, env).await
     }
 

@@ -1,11 +1,13 @@
 //! An edge's own check of every filter.
 //!
-//! There are thousands of enforcers, and each checks filters against every row. A [`Guard`] reads the rows as the plan's
-//! table holds them, and so takes no memory of its own.
+//! There are thousands of enforcers, and each checks filters against every row. A [`Guard`] shares the plan's outline,
+//! which is all that an enforcer has of the rows.
 
 use std::sync::Arc;
 
-use floodwall_model::{Community, Entry, Filter, Manual, Mitigation, Plan, Policy, Reach, Rows, Threshold};
+use floodwall_model::{
+    Community, Filter, Manual, Mitigation, Outline, Outlined, Plan, Policy, Reach, Threshold,
+};
 use ipnet::IpNet;
 
 use crate::{Forbidden, Terms, check_width, grounds, less, outermost, remainder, spared_ranges};
@@ -13,11 +15,11 @@ use crate::{Forbidden, Terms, check_width, grounds, less, outermost, remainder, 
 #[derive(Debug)]
 pub struct Guard {
     pub policy: Policy,
-    rows: Rows,
+    rows: Outline,
     grounds: u32,
 }
 
-fn terms(row: &Entry) -> Terms {
+fn terms(row: Outlined<'_>) -> Terms {
     Terms::of(row.cells())
 }
 
@@ -25,14 +27,14 @@ impl Guard {
     pub fn new(plan: &Plan) -> Self {
         Self {
             policy: plan.policy.clone(),
-            rows: plan.customers.rows().clone(),
+            rows: plan.customers.outline(),
             grounds: grounds::of_policy(plan),
         }
     }
 
     /// The widest prefixes that hold all that another guard judges otherwise.
     pub fn differs_in(&self, other: &Self) -> Vec<IpNet> {
-        let rows = self.rows.differing(&other.rows).map(|(prefix, _)| prefix);
+        let rows = self.rows.differing(&other.rows);
         if self.policy == other.policy {
             floodwall_model::regions(rows)
         } else {
@@ -53,7 +55,7 @@ impl Guard {
         let (row, inside) = self.rows_at(target);
         let row = row.ok_or(Forbidden::OutsideCustomers)?;
         let others = inside
-            .filter(|inner| inner.customer() != row.customer() || terms(inner).accepts_less_than(terms(row)))
+            .filter(|inner| inner.customer() != row.customer() || terms(*inner).accepts_less_than(terms(row)))
             .map(|inner| inner.prefix);
         check_width(&self.policy, target)?;
         let spared = spared_ranges(&self.policy, target, others).ok_or(Forbidden::Spared)?;
@@ -72,7 +74,7 @@ impl Guard {
     }
 
     /// A filter's orders, if they reach into spared ranges, kept out of other customers' and never-block ones.
-    fn correct_reach(&self, filter: &Filter, row: &Entry) -> Option<Arc<Manual>> {
+    fn correct_reach(&self, filter: &Filter, row: Outlined<'_>) -> Option<Arc<Manual>> {
         let Reach { prefixes, matches } = filter.reach()?;
         let others =
             self.rows_at(filter.target).1.filter(|it| it.customer() != row.customer()).map(|it| it.prefix);
@@ -93,7 +95,7 @@ impl Guard {
     }
 
     fn consenting(&self, target: IpNet, spared: &[IpNet]) -> Vec<IpNet> {
-        let rows = self.rows_at(target).1.filter(|row| !terms(row).is_diverted());
+        let rows = self.rows_at(target).1.filter(|row| !terms(*row).is_diverted());
         remainder(target, &outermost(rows.map(|row| row.prefix).chain(spared.iter().copied())))
     }
 
@@ -109,23 +111,23 @@ impl Guard {
 
     /// Whether a route may divert a whole prefix: it holds no never-block address, and none whose row has not opted in.
     pub fn may_divert(&self, prefix: IpNet) -> bool {
-        let has_opted_in = |row: &Entry| {
+        let has_opted_in = |row: Outlined<'_>| {
             let terms = terms(row);
             terms.is_diverted() && !terms.alert_only
         };
         let (around, inside) = self.rows_at(prefix);
         let inside: Vec<_> = inside.collect();
-        let owns_none = |row: &Entry| {
+        let owns_none = |row: Outlined<'_>| {
             let is_narrower = |inner: &IpNet| *inner != row.prefix && row.prefix.contains(inner);
             let narrower: Vec<_> = inside.iter().map(|inner| inner.prefix).filter(is_narrower).collect();
             remainder(if prefix.contains(&row.prefix) { row.prefix } else { prefix }, &narrower).is_empty()
         };
-        around.iter().chain(&inside).all(|row| has_opted_in(row) || owns_none(row))
+        around.iter().chain(&inside).all(|row| has_opted_in(*row) || owns_none(*row))
             && self.policy.never_block.touching(prefix).is_empty()
     }
 
     /// The narrowest row that holds a target, and the narrower ones inside it.
-    fn rows_at(&self, target: IpNet) -> (Option<&Entry>, impl Iterator<Item = &Entry>) {
+    fn rows_at(&self, target: IpNet) -> (Option<Outlined<'_>>, impl Iterator<Item = Outlined<'_>>) {
         let is_host = target.prefix_len() == target.max_prefix_len();
         let inside = (!is_host).then(|| self.rows.inside(target)).into_iter().flatten();
         (

@@ -145,7 +145,7 @@ impl Outbox {
     /// A replica that has left the plans is owed nothing more.
     pub(crate) fn set_plans(&mut self, plans: &Plans) {
         self.replicas.clear();
-        for plan in plans.iter() {
+        for plan in plans.by_members() {
             let names = |shard| plan.replicas(shard).map(|member| member.name.clone()).collect();
             self.replicas.extend((0..plan.shards).map(|shard| (shard, names(shard))));
         }

@@ -54,7 +54,7 @@ pub(crate) fn weight(plan: &Plan, before: &Plan) -> usize {
     let rows = plan.customers.rows().differing(before.customers.rows()).filter_map(|(_, [_, row])| row);
     let is_alike = plan.members == before.members && plan.policy == before.policy;
     let rest = if is_alike { 0 } else { plan.footprint_of_settings() };
-    LEAST_BYTES.max(rest + rows.map(|row| row.cells().footprint()).sum::<usize>())
+    LEAST_BYTES.max(rest + rows.map(|row| row.footprint()).sum::<usize>())
 }
 
 /// A committed plan, whose `from` is only the earliest that it may get, unless it is being gathered.

@@ -210,7 +210,9 @@ fn set_alert_only(cluster: &Cluster, config: &Config, client: &Client, alert_onl
         );
         files.based_on = Some(PlanName::Version(unsent.version));
     }
-    follow(cluster, config, client, &client.send(Method::POST, Route::new("reload"), &files)?)
+    // Programs may have changed customers since.
+    let route = Route::new("reload").with("merge", !alert_only);
+    follow(cluster, config, client, &client.send(Method::POST, route, &files)?)
 }
 
 /// Whether the folder's files are known to make the plan that they are based on.

@@ -7,6 +7,8 @@
 //! what the routers really sent.
 
 mod batch;
+#[cfg(test)]
+mod changing_rows;
 mod check;
 mod clients;
 mod cluster;

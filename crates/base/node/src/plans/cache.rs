@@ -12,7 +12,7 @@ use floodwall_model::{Difference, Lineage, Plan};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::steps::{begins_whole, decode_step, encode_step};
+use super::steps::{apply, begins_whole, decode_step, encode_step};
 use crate::{Disk, ReopeningDatabase, stamp};
 
 /// Values are plans as they travel, under their checksums, so this rises with any change to [`Plan`].
@@ -68,18 +68,14 @@ struct Write {
 
 impl Cache {
     /// Opens the cache, and returns its plans with the lineage that they are of.
-    pub(super) async fn open(
-        disk: Disk,
-        lineage: Lineage,
-        only_newest: bool,
-    ) -> (Self, Lineage, Vec<Arc<Plan>>) {
+    pub(super) async fn open(disk: Disk, lineage: Lineage, is_edge: bool) -> (Self, Lineage, Vec<Arc<Plan>>) {
         let file = ReopeningDatabase::new(disk.clone(), "plans", FORMAT);
         let read = |database: &Database| {
             Ok((stamp::read(database)?, read_steps(database)?, read_changes(database)?))
         };
         let (found, steps, changes) =
             file.load(read).await.inspect_err(|error| warn(error)).unwrap_or_default();
-        let plans = disk.compute(move || follow(steps, only_newest)).await;
+        let plans = disk.compute(move || follow(steps, is_edge)).await;
         let changes = if found == lineage { changes } else { 0 };
         (
             Self { room: 0, has_failed: Arc::default(), file, next: Weak::new(), lineage, changes },
@@ -151,12 +147,12 @@ fn read_steps(database: &Database) -> Result<Vec<Difference>, redb::Error> {
     Ok(steps)
 }
 
-fn follow(mut steps: Vec<Difference>, only_newest: bool) -> Vec<Arc<Plan>> {
+fn follow(mut steps: Vec<Difference>, is_edge: bool) -> Vec<Arc<Plan>> {
     let mut plans = Vec::<Arc<Plan>>::new();
     steps.sort_by_key(|step| step.version);
     for step in steps {
-        plans.extend(step.apply(plans.last().map(|it| &**it)).map(Arc::new));
-        plans.drain(..plans.len().saturating_sub(if only_newest { 1 } else { MOST_PLANS }));
+        plans.extend(apply(step, &plans, is_edge).map(Arc::new));
+        plans.drain(..plans.len().saturating_sub(if is_edge { 1 } else { MOST_PLANS }));
     }
     plans
 }

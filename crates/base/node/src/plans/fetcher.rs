@@ -8,6 +8,7 @@ use bytes::Bytes;
 use floodwall_model::{Instant, NodeName, Plan, Plans, Role};
 use floodwall_wire::Message;
 use floodwall_wire::link::{PlanId, ToController};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::cache::{Addition, Cache};
 use super::rank;
@@ -37,8 +38,8 @@ pub(crate) struct Fetcher {
     disk: Disk,
     clock: Clock,
     pub(crate) cache: Cache,
-    /// The node needs no plan but the newest.
-    only_newest: bool,
+    /// The node needs no plan but the newest, and that only in outline.
+    is_edge: bool,
     offers: BTreeMap<NodeName, Vec<PlanId>>,
     relayed: Relayed,
     pub(crate) vouchers: Vouchers,
@@ -52,14 +53,16 @@ pub(crate) struct Fetcher {
     adopted: Vec<PlanId>,
     /// The version of the newest plan of this lineage that the cache had, or else of the first that was adopted.
     pub(crate) first_version: u64,
+    /// Chooses the controller that is asked for a whole plan.
+    lot: u64,
     /// There is one at a time.
     asked: Option<Request>,
     decoding: Option<Offloaded<Decoded>>,
 }
 
 impl Fetcher {
-    pub(crate) async fn open(env: &Env, only_newest: bool) -> Self {
-        let (cache, lineage, mut held) = Cache::open(env.disk.clone(), env.lineage, only_newest).await;
+    pub(crate) async fn open(env: &Env, is_edge: bool) -> Self {
+        let (cache, lineage, mut held) = Cache::open(env.disk.clone(), env.lineage, is_edge).await;
         let first_version = held.last().filter(|_| lineage == env.lineage).map_or(0, |plan| plan.version);
         if lineage != env.lineage {
             // An enforcer needs some plan to go on filtering until the restored controllers answer.
@@ -73,7 +76,7 @@ impl Fetcher {
             disk: env.disk.clone(),
             clock: env.clock.clone(),
             cache,
-            only_newest,
+            is_edge,
             offers: BTreeMap::new(),
             relayed: Relayed::default(),
             vouchers: Vouchers::default(),
@@ -82,6 +85,7 @@ impl Fetcher {
             are_news: false,
             adopted: Vec::new(),
             first_version,
+            lot: xxh3_64(env.me.name.as_bytes()) / 2,
             asked: None,
             decoding: None,
         }
@@ -93,7 +97,7 @@ impl Fetcher {
     }
 
     pub(crate) fn handle_offer(&mut self, from: &Peer, mut offer: Vec<PlanId>) {
-        if self.only_newest {
+        if self.is_edge {
             offer.drain(..offer.len().saturating_sub(1));
         }
         let offers = if from.role == Role::Controller { &mut self.offers } else { &mut self.relayed.offers };
@@ -113,6 +117,10 @@ impl Fetcher {
 
     pub(crate) fn handle_plan(&mut self, from: &Peer, bytes: Bytes) {
         let Some(steps) = Steps::decode(&bytes).filter(|_| self.decoding.is_none()) else { return };
+        // It has been asked for twice, and the first answer has come.
+        if self.adopted.last().is_some_and(|held| steps.until.version < held.version) {
+            return;
+        }
         let asked = self.asked.as_mut().filter(|asked| asked.of.contains(&from.name));
         if steps.steps.is_empty() {
             return asked.into_iter().for_each(|asked| asked.retry_at = self.clock.instant() + RETRY_SOON);
@@ -121,9 +129,9 @@ impl Fetcher {
             || asked.and_then(|asked| asked.root).is_some_and(|root| steps.are_under(root))
             || self.relayed.copies.confirm(&from.name, bytes).is_some()
         {
-            let (held, only_newest, is_full) = (self.held.clone(), self.only_newest, self.cache.is_full());
+            let (held, is_edge, is_full) = (self.held.clone(), self.is_edge, self.cache.is_full());
             self.decoding = Some(self.disk.compute(move || {
-                let plans = steps.follow(held, only_newest)?;
+                let plans = steps.follow(held, is_edge)?;
                 let addition = Addition::new(&plans, steps.steps, is_full);
                 Some((plans, addition))
             }));
@@ -188,12 +196,19 @@ impl Fetcher {
                 && self.decoding.is_none()
                 && self.asked.as_ref().is_none_or(|it| now > it.retry_at)
             {
-                let is_joined = !self.is_astray && (self.only_newest || first.is_some());
+                let is_joined = !self.is_astray && (self.is_edge || first.is_some());
                 let held = self.held.last().filter(|_| is_joined).map(|plan| plan.digest());
+                // A whole site may want a whole plan at once, and the leader is always the first with an offer.
+                let able =
+                    self.offers.iter().filter(|(_, its)| held.is_none() && rank(its) > rank(&self.adopted));
+                let drawn = able.max_by_key(|(name, _)| xxh3_64_with_seed(name.as_bytes(), self.lot));
+                let from = drawn.map_or(from, |(name, _)| vec![name.clone()]);
+                let patience = if held.is_none() && self.asked.is_some() { 3 * RETRY } else { RETRY };
+                self.lot += 1;
                 self.net
                     .broadcast(&from, &Message::ToController(ToController::WantPlans(held, *offer.last()?)));
                 self.asked =
-                    Some(Request { of: from, root: self.vouchers.root_of(offer), retry_at: now + RETRY });
+                    Some(Request { of: from, root: self.vouchers.root_of(offer), retry_at: now + patience });
             } else if let Some(first) = first.filter(|_| self.are_news) {
                 self.held.drain(..first);
             }

@@ -69,7 +69,7 @@ impl Missed {
         if confirms && steps.until == id_of(&own) {
             self.decoding = Some(env.disk.compute(|| Some(own)));
         } else if self.copies.confirm(from, bytes).is_some() {
-            self.decoding = Some(env.disk.compute(move || steps.follow(vec![own], true)?.pop()));
+            self.decoding = Some(env.disk.compute(move || steps.follow(vec![own], false)?.pop()));
         }
     }
 }

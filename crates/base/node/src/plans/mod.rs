@@ -48,10 +48,7 @@ impl Membership {
         let oldest = plans.at(now.epoch() - RETIREMENT_SECONDS).version;
         let versions = Some((oldest, plans.newest().version));
         if std::mem::replace(&mut self.versions, versions) != versions {
-            let mut lists =
-                Vec::from_iter(plans.iter().filter(|it| it.version >= oldest).map(|it| &it.members));
-            lists.dedup();
-            let members = lists.into_iter().flatten();
+            let members = plans.by_members().filter(|it| it.version >= oldest).flat_map(|it| &it.members);
             let by_name: BTreeMap<_, _> = members.map(|member| (&member.name, member)).collect();
             net.set_members(&by_name.into_values().cloned().collect::<Vec<Member>>(), plans.newest().version);
         }

@@ -29,6 +29,12 @@ pub(crate) fn decode_step(bytes: &[u8]) -> Option<Difference> {
     postcard::from_bytes(&zstd::decode_all(bytes).ok()?).ok()
 }
 
+/// The plan that a step makes of the last of some.
+pub(crate) fn apply(step: Difference, held: &[Arc<Plan>], is_edge: bool) -> Option<Plan> {
+    let last = held.last().map(|it| &**it);
+    if is_edge { step.apply_in_outline(last) } else { step.apply(last) }
+}
+
 /// Whether a step is a whole plan. It reads only the first bytes.
 pub(crate) fn begins_whole(step: &[u8]) -> bool {
     let mut head = Vec::new();
@@ -68,15 +74,15 @@ impl Steps {
     }
 
     /// Adds the plans that they make to those that are held. A whole plan takes the place of those. `None` unless the
-    /// last has the very rows that the sender's has.
-    pub(crate) fn follow(&self, mut held: Vec<Arc<Plan>>, only_newest: bool) -> Option<Vec<Arc<Plan>>> {
+    /// last has the very rows that the sender's has. An edge keeps only the newest, and that in outline.
+    pub(crate) fn follow(&self, mut held: Vec<Arc<Plan>>, is_edge: bool) -> Option<Vec<Arc<Plan>>> {
         for step in &self.steps {
             let step = decode_step(step)?;
             if step.after.is_none() {
                 held.clear();
             }
-            let plan = step.apply(held.last().map(|it| &**it))?;
-            held.truncate(if only_newest { 0 } else { usize::MAX });
+            let plan = apply(step, &held, is_edge)?;
+            held.truncate(if is_edge { 0 } else { usize::MAX });
             held.push(plan.into());
         }
         (id_of(held.last()?) == self.until).then_some(held)

@@ -5,8 +5,9 @@
 //! dossier at a time, and so no log is copied more than three times. `journal/dossiers.md` has the other designs.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Crossing, Time};
+use floodwall_model::{ClassSet, Crossing, Plan, Time, touching};
 use ipnet::IpNet;
 
 use super::Detector;
@@ -41,8 +42,8 @@ pub struct Outcome {
 /// How things stood when a dossier was made.
 pub(super) struct Basis {
     pub(super) at: Time,
-    /// The versions of the plan in force and of the newest.
-    plans: [u64; 2],
+    /// The plan in force and the newest.
+    pub(super) plans: [Arc<Plan>; 2],
     /// The rules in and around its subject, with when their finer matches last changed.
     rules: BTreeMap<IpNet, (ClassSet, Option<Time>)>,
 }
@@ -55,7 +56,11 @@ impl Dossier {
             Subject::Customer(_, customer) => copy.hear_customer(customer, &mut found),
         };
         let rules = copy.tree.rules.keys().filter_map(|it| Some((*it, copy.rule_of(*it)?))).collect();
-        Outcome { subject, found, basis: Basis { at: copy.now, plans: copy.plan_versions(), rules } }
+        Outcome {
+            subject,
+            found,
+            basis: Basis { at: copy.now, plans: copy.both_plans().map(Arc::clone), rules },
+        }
     }
 }
 
@@ -120,16 +125,18 @@ impl Detector {
         found
     }
 
-    fn plan_versions(&self) -> [u64; 2] {
-        [self.plan.version, self.plans.newest().version]
+    fn both_plans(&self) -> [&Arc<Plan>; 2] {
+        [&self.plan, self.plans.newest()]
     }
 
     fn rule_of(&self, target: IpNet) -> Option<(ClassSet, Option<Time>)> {
         Some((*self.tree.rules.get(&target)?, self.tree.fine.get(&target).map(|(_, changed_at)| *changed_at)))
     }
 
-    pub(super) fn has_plans_of(&self, basis: &Basis) -> bool {
-        basis.plans == self.plan_versions()
+    /// Whether the plans since have left some prefixes alone. There can be a new one every second.
+    pub(super) fn has_plans_of(&self, basis: &Basis, prefixes: &[IpNet]) -> bool {
+        let mut changed = self.both_plans().into_iter().zip(&basis.plans).map(|(is, was)| is.differs_in(was));
+        changed.all(|changed| prefixes.iter().all(|prefix| touching(&changed, *prefix).is_empty()))
     }
 
     pub(super) fn has_rule_of(&self, basis: &Basis, target: IpNet) -> bool {

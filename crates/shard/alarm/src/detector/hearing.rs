@@ -132,7 +132,7 @@ impl Detector {
         found: &mut Vec<Crossing>,
     ) {
         let (target, now) = (hearing.target, self.now);
-        let holds = self.has_plans_of(basis) && self.has_rule_of(basis, target);
+        let holds = self.has_plans_of(basis, &[target]) && self.has_rule_of(basis, target);
         let is_overtaken = !self.ruled_since(basis, target).is_empty();
         let Some(stand_in) = self.tree.track(target) else { return };
         let Some(away) = stand_in.away.take_if(|away| away.since == basis.at) else { return };

@@ -48,6 +48,12 @@ impl EarlierPlans {
         touching(&self.changed, target).first()?;
         self.all.iter().rfind(|it| !touching(&it.changed, target).is_empty() && said(&it.plan))
     }
+
+    /// Whether one of them has this version, and says of a target just what the plan in force does.
+    pub(super) fn stands_for(&self, version: u64, target: IpNet) -> bool {
+        let mut untouched = self.all.iter().rev().take_while(|it| touching(&it.changed, target).is_empty());
+        untouched.any(|it| it.plan.version == version)
+    }
 }
 
 impl Detector {

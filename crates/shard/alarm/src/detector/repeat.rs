@@ -84,7 +84,9 @@ impl Detector {
             self.crossing(case, &finding.shares, proof, matched, classes)
         });
         let is_overtaken = proved.is_overtaken && renewed.is_none();
-        let is_current = renewed.is_some() || proved.crossing.plan == self.plan.version;
+        let is_current = renewed.is_some()
+            || proved.crossing.plan == self.plan.version
+            || self.earlier_plans.stands_for(proved.crossing.plan, case.target);
         let crossing = renewed.unwrap_or_else(|| proved.crossing.clone());
         let (repeats, peaks) = ((proved.repeats + 1).min(REPEAT.1), peaks(&crossing, proved.peaks));
         let rest_ms = if test == Test::Chosen { 0 } else { (finding.work as i64 / ALERT.0).min(ALERT.1) };

@@ -37,6 +37,18 @@ fn a_flood_is_blocked_while_a_carpet_or_a_total_is_judged() {
 }
 
 #[test]
+fn a_judgement_outlasts_plans_that_change_only_other_rows() {
+    for is_total in [false, true] {
+        let mut shard = carpeted(is_total);
+        for second in 2..9 {
+            let other = row(&format!("9.{second}.0.0/16"), [100, 1000, 20_000]);
+            shard.replan([vec![other], rows(75_000, is_total)].concat(), second);
+        }
+        assert_eq!(targets(&shard.play_until(6500)), [CARPETED], "{is_total}");
+    }
+}
+
+#[test]
 fn a_flood_that_comes_and_goes_during_a_judgement_is_judged_next() {
     let mut shard = Shard::new(rows(160_000, false));
     shard.send(&hosts(CARPETED), Tcp, 150_000, 0..1000);

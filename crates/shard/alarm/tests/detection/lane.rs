@@ -237,6 +237,23 @@ fn an_unanswered_crossing_comes_ever_more_rarely_and_widens_at_once() {
 }
 
 #[test]
+fn an_unanswered_crossing_is_repeated_alike_while_plans_change_other_rows() {
+    let [calm, changing] = [0, 12].map(|plans| {
+        let mut shard = shard();
+        shard.commits = false;
+        let rows = shard.plans.newest().customers.rows().to_vec();
+        for second in 1..=plans {
+            let other = row(&format!("9.{second}.0.0/16"), [100, 1000, 20_000]);
+            shard.replan([vec![other], rows.clone()].concat(), second);
+        }
+        shard.send(&victim(), Ntp, 200, 0..1500);
+        shard.play_until(12_000);
+        Vec::from_iter(shard.all_crossings.iter().map(|(at, _)| at.ms_since(START)))
+    });
+    assert!(calm.len() > 4 && changing == calm, "{calm:?} {changing:?}");
+}
+
+#[test]
 fn a_ruled_flood_that_comes_back_is_reported_once_and_one_that_merely_ends_is_not() {
     let mut shard = shard();
     shard.send(&victim(), Udp, 200, 0..9000);

@@ -23,12 +23,9 @@ pub(super) fn merge(api: &Api, base: Base, own: Texts, in_force: &Texts) -> Resu
     let conflict = |why: &str| {
         Error::Conflict(format!("these files cannot be merged with the plan in force, since {why}"))
     };
-    let kept = api.controller.registry(|registry| {
-        let named = registry
-            .revisions()
-            .rfind(|it| [Base::Version(it.version), Base::Digest(it.digest)].contains(&base))?;
-        registry.record_of_revisions().texts_of(named.version)
-    });
+    let all = api.controller.registry(|registry| registry.record_of_revisions().clone());
+    let named = all.iter().rfind(|it| [Base::Version(it.version), Base::Digest(it.digest)].contains(&base));
+    let kept = named.and_then(|it| all.texts_of(it.version));
     let base =
         Texts::unpack(&kept.ok_or_else(|| conflict("the files that they are based on are not kept"))?)?;
     let [was, mine, theirs] = [&base, &own, in_force]

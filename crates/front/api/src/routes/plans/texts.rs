@@ -71,10 +71,9 @@ impl InForce {
 
 /// A plan's digest and files.
 pub(super) fn kept(api: &Api, version: u64) -> Result<(u64, PackedTexts), Error> {
-    let kept = api.controller.registry(|registry| {
-        let all = registry.record_of_revisions();
-        Some((all.get(version)?.digest, all.texts_of(version)?))
-    });
+    // Commits do not wait while amendments are undone.
+    let all = api.controller.registry(|registry| registry.record_of_revisions().clone());
+    let kept = all.get(version).map(|it| it.digest).zip(all.texts_of(version));
     kept.ok_or_else(|| Error::NotFound(format!("the files of plan {version} are not kept")))
 }
 
