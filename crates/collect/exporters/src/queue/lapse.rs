@@ -9,17 +9,17 @@
 
 use floodwall_model::Slack;
 
-use super::unseen::{SHORTEST, USUAL};
+use super::unseen::{SHORTEST, SHOWN_IN, USUAL};
 use super::{HELD_OVER, Heard, MISSED, SLOWEST, Taken};
 use crate::span::{Ms, SECOND};
 
 /// A path that drains shortens a silence by up to this factor, unless it is flushed at once.
 const HIDDEN: Ms = 4;
-/// A backlog shows within this time, even if it leaves in bursts.
-const SHOWN_IN: Ms = 600;
 /// A flood of two seconds that begins with the silence still crosses its limit if its first samples have this much slack.
 const RUSH: Ms = 300;
-const BORNE: Ms = 2 * SECOND + Slack::MOST_CAUTIOUS_MS - RUSH;
+const BORNE: Ms = CROSSED_BY - RUSH;
+/// Such a flood crosses it in a span of this length, so its earlier samples bear more caution than its last.
+const CROSSED_BY: Ms = 2 * SECOND + Slack::MOST_CAUTIOUS_MS;
 
 pub(super) struct Lapse {
     /// The silence, or the lateness that it left if that is more.
@@ -87,7 +87,8 @@ impl Lapse {
         }
         let late = (heard.arrived - heard.sent).clamp(0, self.length);
         // A flood that goes on as it had begun is no rush.
-        let is_rush = self.passed <= RUSH && self.surplus(2.0 * self.pace.max(self.latest_pace)) > 0.0;
+        let is_fast = self.surplus(2.0 * self.pace.max(self.latest_pace)) > 0.0;
+        let is_rush = is_fast && self.passed <= RUSH;
         let later = match self.may_drain() {
             _ if is_rush => self.longest(),
             // The first half of a backlog must not seem to have passed sooner than the rest will.
@@ -100,5 +101,9 @@ impl Lapse {
             taken.surely.to = taken.surely.to.max(heard.sent + later.min(BORNE));
         }
         taken.caution[1] = until - taken.surely.to;
+        if is_fast {
+            let capped = Slack::MOST_CAUTIOUS_MS.max(taken.surely.to - taken.surely.from);
+            taken.borne = (later.min(CROSSED_BY - self.passed) - capped).max(0);
+        }
     }
 }

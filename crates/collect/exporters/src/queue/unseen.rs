@@ -4,6 +4,8 @@
 //! uptime can stand still while it stalls. Until the two differ, each sample's interval holds both readings. That also goes
 //! for what is left of the silence when a queue has stopped draining.
 
+use floodwall_model::Slack;
+
 use super::{HABIT, HELD_OVER, Heard, LULL, MISSED, QUICK, SLOWEST, Taken};
 use crate::clock::STEADY;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -14,6 +16,10 @@ pub(crate) const DRAINED: Ms = 30;
 pub(super) const USUAL: f32 = 1.15;
 /// A span of a second or a little more must not hold both a backlog and samples that are believed again.
 pub(super) const SHORTEST: Ms = 1_500;
+/// A backlog shows within this time, even if it leaves in bursts.
+pub(super) const SHOWN_IN: Ms = 600;
+/// Slack is given up by this part of the time that passes. Any faster, and three quarters of a limit would pile up to the limit.
+const EASED: f32 = 0.2;
 
 pub(super) struct Unseen {
     pub(super) length: Ms,
@@ -35,6 +41,10 @@ pub(super) struct Unseen {
     has_hurried: bool,
     /// A second has passed with no backlog showing, so the other reading is only caution. Other traffic can hide a slow drain.
     is_calm: bool,
+    /// Its samples have had slack, and so much is left of what they had in a hurry. A flood needs all of its samples to have caution, and a backlog all
+    /// of its own to have slack. So the reading that the first have got is kept.
+    has_slack: bool,
+    slack: f32,
 }
 
 impl Unseen {
@@ -58,13 +68,21 @@ impl Unseen {
             has_stalled: false,
             has_hurried: false,
             is_calm: false,
+            has_slack: false,
+            slack: 0.0,
         }
     }
 
     /// Adds what is left of an earlier one.
     pub(super) fn after(self, earlier: Option<Self>) -> Self {
-        let Some(Self { length, has_stalled, .. }) = earlier else { return self };
-        Self { length: self.length + length, lasts: self.lasts + SLOWEST * length, has_stalled, ..self }
+        let Some(Self { length, has_stalled, slack, .. }) = earlier else { return self };
+        Self {
+            length: self.length + length,
+            lasts: self.lasts + SLOWEST * length,
+            has_stalled,
+            slack,
+            ..self
+        }
     }
 
     /// Takes the next datagram, and the time that has `passed` for the agent since the last.
@@ -76,7 +94,8 @@ impl Unseen {
             self.is_calm |=
                 !(self.has_stalled || self.has_hurried) && self.passed >= SECOND && surplus <= 0.0;
         }
-        self.passed += passed;
+        self.is_calm |= passed > 2 && self.passed >= SHOWN_IN && !(self.has_stalled || self.has_slack);
+        (self.passed, self.slack) = (self.passed + passed, self.slack - EASED * passed as f32);
         let gain = self.distance - (heard.arrived - heard.reading);
         if gain > DRAINED {
             (self.length, self.distance, self.drained_at) =
@@ -107,6 +126,9 @@ impl Unseen {
             short if short <= 2 * QUICK => (HELD_OVER.0 - (to - from)).max(0),
             long => long,
         };
+        self.has_slack |= most > 0;
+        self.slack = self.slack.max(if self.has_hurried { late.min(most) as f32 } else { 0.0 });
+        let most = if self.slack as Ms > Slack::MOST_CAUTIOUS_MS { most.max(self.slack as Ms) } else { most };
         let (later, sooner) = (late.min(most), early.min((most - late).max(0)));
         taken.surely = Span { from: from - sooner, to: to + later };
         taken.caution = [taken.caution[0] + early - sooner, late - later];

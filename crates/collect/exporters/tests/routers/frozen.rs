@@ -120,9 +120,14 @@ fn an_uptime_that_stands_still_in_every_stall_of_a_mix_blocks_nobody() {
 
 /// Each has a stall of over 2.5 s, and another besides.
 #[test]
-#[should_panic(expected = "blocked at")]
-fn known_issue_an_uptime_that_stands_still_in_two_stalls_blocks_nobody() {
-    assert_spared(&[870_000_775, 870_002_651, 870_003_105], false);
+fn an_uptime_that_stands_still_in_two_stalls_blocks_nobody() {
+    assert_spared(&[870_000_775, 870_002_651, 870_003_105, 890_007_007, 890_007_311], false);
+}
+
+/// Each has a stall of over 2.6 s, whose backlog leaves in under a second.
+#[test]
+fn a_long_stall_whose_uptime_stands_still_blocks_nobody_though_its_backlog_rushes_into_a_drain() {
+    assert_spared(&[4_869, 6_583, 6_732, 13_939, 15_838].map(|seed| 890_000_000 + seed), false);
 }
 
 #[test]

@@ -41,8 +41,8 @@ replay! {
     two_seconds_are_blocked_as_a_queue_reorders_820000731: check_two_seconds(820_000_731, Sflow);
     two_seconds_are_blocked_as_a_queue_reorders_870002154: check_two_seconds(870_002_154, Sflow);
     two_seconds_are_blocked_as_a_queue_reorders_870003234: check_two_seconds(870_003_234, Sflow);
-    known_issue_two_seconds_are_blocked_in_two_delays_880000004: check_two_seconds(880_000_004, Sflow) => "blocked at None";
-    known_issue_two_seconds_are_blocked_in_two_delays_880001527: check_two_seconds(880_001_527, Sflow) => "blocked at None";
+    two_seconds_are_blocked_in_two_delays_880000004: check_two_seconds(880_000_004, Sflow);
+    two_seconds_are_blocked_in_two_delays_880001527: check_two_seconds(880_001_527, Sflow);
     one_second_is_blocked_12008201: check_one_second(12_008_201);
     one_second_is_blocked_12019392: check_one_second(12_019_392);
     one_second_is_blocked_10007409: check_one_second(10_007_409);
