@@ -6,7 +6,7 @@ use floodwall_model::Protocol;
 use floodwall_model::chance::protected_load;
 use floodwall_sketch::Sample;
 use ipnet::IpNet;
-use itertools::iproduct;
+use itertools::{Itertools, iproduct};
 
 use crate::rig::*;
 use crate::services::*;
@@ -340,6 +340,31 @@ fn a_mimic_a_fifth_over_the_limit_is_stopped_in_three_seconds_or_within_one_of_i
     assert!(late <= 4, "{late} of 40");
 }
 
+/// How long a mimic keeps its host at some load before the service is dropped, in each of some runs of half a minute.
+fn mimics_ms(worth: u64, load: f64, seeds: std::ops::Range<u64>) -> Vec<Option<i64>> {
+    let each = seeds.map(|seed| {
+        let mut shard = with_a_mimic(worth, [0.2, load, 2.0], seed, ONSET + 30_000);
+        (1..=30).find_map(|seconds| {
+            shard.play_until(ONSET + 1000 * seconds);
+            hit_ms(&shard, 0.05).map(|ms| ms - ONSET)
+        })
+    });
+    each.sorted_by_key(|ms| ms.unwrap_or(i64::MAX)).collect()
+}
+
+/// By itself, such a load takes a quarter of a minute or more to prove.
+#[test]
+fn a_mimic_a_twentieth_over_the_limit_is_stopped_once_it_differs_from_a_protected_one() {
+    for worth in [100, 150, 400] {
+        let all = mimics_ms(worth, 1.05, 0..10);
+        assert!(
+            all[5].is_some_and(|ms| ms <= 8000) && all[9].is_some_and(|ms| ms <= 15_000),
+            "{worth}: {all:?}"
+        );
+        assert_eq!(mimics_ms(worth, protected_load(worth as f64), 0..3), [None; 3], "{worth}");
+    }
+}
+
 /// For a second the service's packets come at 1.05 times the limit, which 0.85 times gives in one second of fifty. The first filter
 /// must spare them in one case and drop them in the other. Doubt costs time, and never a false block.
 #[test]
@@ -397,6 +422,24 @@ fn table_of_trades() {
                     "{worth}, {lengths:?}, {loads:?}: {:?}",
                     beside_quic(worth, lengths.clone(), loads, (60, 30_000))
                 );
+            });
+        }
+    });
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn table_of_mimics_near_the_limit() {
+    std::thread::scope(|threads| {
+        for worth in [100, 150, 400] {
+            threads.spawn(move || {
+                for load in [1.02, 1.05, 1.1] {
+                    let all = mimics_ms(worth, load, 1000..1100);
+                    let late = all.iter().filter(|ms| ms.is_none_or(|ms| ms > 3000)).count();
+                    println!("{worth} at {load}: {:?}, {late} of 100 late", [all[50], all[90], all[99]]);
+                }
+                let hit = mimics_ms(worth, protected_load(worth as f64), 1000..1500);
+                println!("{worth}, protected: {:?} of 500 hit", Vec::from_iter(hit.into_iter().flatten()));
             });
         }
     });
