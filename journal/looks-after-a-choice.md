@@ -6,7 +6,7 @@ For ten seconds after a choice, any rise in what passed was a leak, however far 
 
 ## The design
 
-The matches are looked at seven times in 2.4 s, by one function of the usual traffic, the specimens and the matches in force. From 3 s on, what passes must pass a target's own test of chance. Both cases above now cost the service in none of 20 runs. On 960 drawn pairs of services and floods, the first form had 5 late floods against 3, all at a worth of 20, and the same collateral.
+The matches are looked at seven times in 2.4 s, by one function of the usual traffic, the specimens and the matches in force. From 3 s on, what passes must pass a target's own test of chance, unless it is [tied to the flood](the-rest-of-a-changed-flood.md#the-design-in-use). Both cases above now cost the service in none of 20 runs. On 960 drawn pairs of services and floods, the first form had 5 late floods against 3, all at a worth of 20, and the same collateral.
 
 Those looks drop much of a service [only on proof](mimics-and-first-filters.md).
 

@@ -29,19 +29,23 @@ The guard is now in the search, through which every answer goes (`fingerprint/sr
 
 From a worth of 100 the medians were about 0.22 s before, and none of 20 runs was late. At a worth of 20, 5 of 20 were late at 1.2 times. Of 240 drawn pairs at a worth of 100, 4 now leak for a second after their first filter, where none did, and their collateral fell from 19.4% to 16.0%.
 
+A mimic that lasts gets [a trial](the-rest-of-a-changed-flood.md#the-design-in-use). `bounds::table_of_mimics_near_the_limit` has these times, in 100 runs each.
+
+TABLE4
+
 The burden does not apply while a collector is away. With it, a flood in the simulator leaked for all of its five seconds, since two thirds of the samples could never meet it.
 
 An independent check found a way around the burden. Beside a vector of another class, such as a reflection, the service's class joins the rule for its rise alone, and the search took that for a proof. At the protected load 21 of 300 runs lost over a twentieth of a name server, and one lost 88%. Now only a proof counts as one, and the match that completes a class may not be dear. None of 420 runs is hit.
 
 ## Cheap matches
 
-Under 15%, a service's packets are still traded for a part of the flood that has plainly risen, though harmless matches would leave under the protected load. That bug is open. The rule below mends most of it, and is only [a patch](../experiments/harmless-matches-first.patch): with it the corpus's quiet QUIC flood missed its goal at one of four seeds (81%), and it has had no independent check.
+Under 15%, a service's packets used to be traded for a part of the flood that had plainly risen, though harmless matches would leave under the protected load.
 
-Sparing always would contradict the goal that each of the corpus's floods loses 85% of its packets. The quiet QUIC server has lengths up to 700 and from 1,228 to 1,380, and its flood has 600 to 1,450. Harmless matches leave 0.65 times the limit, which is protected, and drop only 70% of the flood. The goal wins there. Otherwise every answer that hits the service gives way in the patch to a harmless one that stops the flood and leaves at most 15% of it (`search/sparing.rs`).
+Sparing always would contradict the goal that each of the corpus's floods loses 85% of its packets. The quiet QUIC server has lengths up to 700 and from 1,228 to 1,380, and its flood has 600 to 1,450. Harmless matches leave 0.65 times the limit, which is protected, and drop only 70% of the flood. The goal wins there. Otherwise every answer that hits the service gives way to a harmless one that stops the flood and leaves at most 15% of it (`search/sparing.rs`).
 
 These are the runs of 60 in which a QUIC server loses over a twentieth of its packets to a flood of random lengths, at a worth of 100.
 
-| service and flood, in limits | harmless matches leave | without the rule | with it |
+| service and flood, in limits | harmless matches leave | without the rule | with it alone |
 | --- | --- | --- | --- |
 | 0.05 and 2 | 0.29 | 45 | 12 |
 | 0.2 and 2 | 0.44 | 38 | 0 |
@@ -54,7 +58,32 @@ Forbidding the trade among the answers that the search had found anyway gained n
 
 A first filter in doubt trades, since under 1% may leave the limit, and is narrowed after 1.5 s. That used to be refused whenever the last tenth of a second might be over the limit and was above the usual traffic, as any leak is. It is now compared with the whole span, which took the third row from 23 to 9.
 
-**What remains.** The first row has some 30 usual samples, which often miss the part that is hit, and its round ranges leave 14.7% of the flood. In the last row a choice has about a hundred samples of what would pass, and those cannot tell 0.84 from 1. A rule is never narrowed on such doubt. A longer look could tell, but a search holds 256 samples.
+### Doubt is put right later
+
+In the last row a choice has about a hundred samples of what would pass, and those cannot tell 0.84 from 1. So the limit goes first, and the harmless matches get an *audition* (`fingerprint/src/audition.rs`). What the rule drops is asked for every 1.7 s, and the matches are tried on those new samples. They take over once what they leave is three standard errors under the limit.
+
+The quiet servers had another cause. A range of source ports missed their few long packets by luck, and made a match seem harmless. Such a range now needs a ratio of 9, and not 4. The test itself had also left the service out of the first three seconds that the collectors knew, which understated it by a fifth. Those two were not measured apart.
+
+`bounds::table_of_trades` has these runs of 60. None let the limit through again.
+
+| service and flood, in limits | harmless matches leave | hit after 3 s | after 30 s |
+| --- | --- | --- | --- |
+| 0.05 and 2 | 0.29 | 5 | 2 |
+| 0.2 and 2 | 0.44 | 0 | 0 |
+| 0.1 and 4 | 0.58 | 3 | 3 |
+| 0.3 and 4, of other lengths | 0.57 | 1 | 0 |
+| 0.4 and 2 | 0.64 | 0 | 0 |
+| 0.6 and 2 | 0.84 | 44 | 2 |
+| 0.65 and 2, at a worth of 150 | 0.89 | 51 | 0 |
+| 0.6 and 4 | 1.08 | 60 | 60, rightly |
+
+Giving an audition up at two standard errors over the protected load, and not three, left 5 of 60 in each of the two rows near it.
+
+The corpus lost no goal at five seeds, but for the known reading of `syn` at one. Its quiet QUIC flood lost 95 to 100% of its packets.
+
+A script on real packets then showed one more trade. A fifth of a web server's packets had any length, and the [margin](#first-filters-that-leave-the-limit) took the gap around each of its stray samples, which was up to 9% of it. A wide gap in lengths now counts only with eight usual samples on each side. That took 3 of 40 runs to none. Asking the same of narrow gaps raised the first filters that leave the limit from 16 to 26 of 2,000.
+
+**What remains.** In the first and third rows the harmless matches leave 14.7% of the flood where 15% is allowed, and the server has only some dozens of samples. Behind hidden drops there are no later samples, so a match that was chosen in doubt stays.
 
 ## First filters that leave the limit
 

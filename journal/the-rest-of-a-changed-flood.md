@@ -1,6 +1,6 @@
 # The rest of a flood that has changed
 
-**This is still open.** A fix worked, and [was undone](#why-it-was-undone) because it dropped services. The figures after "the fix" below are with [that patch](../experiments/changes-by-totals.patch).
+What passes a rule is now [compared with what it drops](#the-design-in-use). An earlier fix by totals worked, and [was undone](#why-it-was-undone) because it dropped services.
 
 ## The problem
 
@@ -12,7 +12,38 @@ From 3 s after a choice, what passes needs [a target's own test of chance](looks
 
 No test of the rate can mend this. At a worth of 100, three seconds at 1.02 times the limit have a log-likelihood ratio of 4.8 against a service at 0.85, where a proof needs 20.
 
+## The design in use
+
+The rate cannot tell in time, and timing alone drops services. But in the carrier's case the rest and the dropped traffic are one vector, cut in two by the end of a match. So when what passes rises to 0.65 times the limit, the replica asks for specimens of what the rule drops (`fingerprint/src/rest`). Both are sorted into kinds, in which each field has one common value or is spread. A kind that has risen is *kin* to a dropped one in two cases:
+
+- The dropped kind is new, the two began within half a second, and they differ in one field at most.
+- They are alike but for ranges, and together they are spread evenly across those, with no gap.
+
+If kin are 40% of the rise, and with the dropped part plainly a flood, the rise is answered at once. That proves nothing of the limit, so a service that it imitates keeps its [protection](mimics-and-first-filters.md).
+
+A rest with no kin gets a *trial*, if it began with the flood or with a new dropped kind. A target's own test must hold at every moment, so a span of over 3.3 s needs a ratio of 7 against the limit itself. At 1.05 times and a worth of 100 that is 57 s on average. A trial has one start, so a ratio of 8 against the protected load will do, on exact sums whose mean is over the limit. A flood's nth trial needs 2 ln n more, so that a flood which changes all day has a bounded chance of costing its service.
+
+`changes::table` leaves 1.05 times the limit, sampled at random, in 300 runs for each cell.
+
+TABLE1
+
+`changes::table_of_new_services` begins a service at the protected load just as its flood ends, halves, pulses, moves or scatters, or two seconds before the flood moves to its port. TABLE2
+
+The simulator's floods with a half-hit vector, which passed for 8 s, are stopped in time.
+
+| wrong guess | what happened |
+| --- | --- |
+| A step could be placed anywhere in the last 5 s. | An older step was placed at the edge of that time. It met the flood's move to the service's port, and 13 of 400 services were hit. Steps are now sought over 6.5 s, and believed within 4.5. |
+| Both kinds' steps were as exact. | Only one dropped specimen in eight is kept, so at a worth of 50 a new kind seemed late in 2 of 100 runs, and the rest passed for over 20 s. It may now be late by three such specimens. |
+| The bucket that starts a review would fire often enough. | With a tighter test of evenness too, 2 of 100 even spreads were late at a worth of 100, and 20 at 20. A new rise is now looked at every 150 ms. |
+| Another description could do no harm. | Within 3 s of a proof it replaced the usual traffic with a shorter past. |
+| Every rise could have a trial. | It was not built. By calculation a new service at 0.95 times a limit worth 100 would then be dropped one time in five, beside a steady flood. |
+
+**What cannot be decided.** A rest with no kin sends for three seconds what a service at the protected load can send, as `such_a_rest_and_a_new_service_are_both_spared_while_they_send_the_same` shows. The service must be spared, so doubt costs time. If the dropped traffic only halves, or is hidden, the rest has the deadline of a new flood of its own size. A service that begins within a second of the flood's move to its very port can be taken for kin.
+
 ## The design that was undone
+
+The figures in this section and the next two are with [its patch](../experiments/changes-by-totals.patch).
 
 A service begins when it likes, but the rest of a flood begins as the dropped traffic changes. So a rise to about the limit is answered if the totals of the dropped traffic have a plain step, in some class's packets or bytes, within half a second of it. It is answered as a first proof is, so a rest that imitates the service [is spared while it may be a protected load](mimics-and-first-filters.md).
 
@@ -55,7 +86,7 @@ A service that begins near the limit just as its flood changes sends the same as
 
 An independent check pointed out that a flood which pulses, wobbles or fades has such a step nearly all the time. [A guard](../experiments/changes-by-totals-over-the-swing.patch) counted only steps that were larger than the flood's earlier swing. It took the services that were hit from 126 to 0 of 320 beside pulses, and from 86 to 2 of 320 beside a wobble. But a flood that halved once, within a second of a service's rise, still cost it in 9 to 17 of 20 runs at 0.85 times the limit, and in up to 9 at 0.75. A usual TCP service that only grew was then dropped whole.
 
-A dropped service is worse than some seconds at about the limit. So the rest has the deadline of a new flood of its own size, and `known_issue_the_rest_of_a_flood` holds the leak. Comparing shapes, as the first option above does, could tell a flood that only halves from one that takes a new vector. It has not been tried on those cases.
+A dropped service is worse than some seconds at about the limit.
 
 ## Real packets
 
@@ -77,6 +108,12 @@ The late one had not changed. A third of that first flood imitates the service, 
 
 [Letting the limit go first at the deadline](../experiments/limit-first-at-the-deadline.patch) was tried against those two. The looks go on while the leak is near the limit, and the service is dropped once the whole leak is over the limit and two standard errors over the protected load. `SEED=1` then took 3.1 s twice, and `SEED=7204` took 2.2 and 4.9 s. But mimics at the protected load lost their service in 16 of 360 runs, at 0.85 times the limit in 6 of 360, and at 0.75 in none. Three tests of sparing failed, so it is not in the product.
 
+### With kin and trials
+
+These runs had `IN_TIME=1`, on a machine with three times as much work as cores. Open vSwitch was not installed.
+
+TABLE3
+
 ## First matches at a worth of 20
 
-One of 240 first filters left the limit while its samples showed 0.6 times that for two seconds. That is chance, and has nothing to do with a change. It was widened 2.6 s after the onset, which is in time. Of 960 such floods, none that differs from its service passed for 3 s. Seven that partly imitate it did, for up to the 5 s that they lasted.
+One of 240 first filters left the limit while its samples showed 0.6 times that for two seconds. That is chance, and has nothing to do with a change. Its leak ended 2.6 s after the onset, with a match for a later vector. A widening is owed within a second of the samples that prove a leak, and within 3 s, so its test holds it to the latter. Of 960 such floods, none that differs from its service passed for 3 s. Seven that partly imitate it did, for up to the 5 s that they lasted.
