@@ -2,8 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use floodwall_model::Protocol;
 use floodwall_model::chance::protected_load;
+use floodwall_model::{Protocol, Time};
 use floodwall_sketch::Sample;
 use ipnet::IpNet;
 use itertools::{Itertools, iproduct};
@@ -214,6 +214,19 @@ fn behind_hidden_drops_a_service_that_was_hit_in_doubt_stays_so() {
         steady.play_until(end);
         growing.play_until(end);
         if steady.dropped(host(), &service, ONSET + 600) > 0.05 {
+            let [one, other] = [&steady, &growing].map(|shard| {
+                let is_hidden = |at: Time, it: &Sample| {
+                    shard.filter_at(host(), at.ms_since(START)).is_some_and(|filter| hits(filter, it.shape))
+                };
+                Vec::from_iter(
+                    shard
+                        .samples
+                        .iter()
+                        .filter(|(at, it)| !is_hidden(*at, it))
+                        .map(|(at, it)| (*at, it.shape)),
+                )
+            });
+            assert!(one == other, "seed {seed}: the exports differ");
             assert!(
                 [steady, growing].iter().all(|it| it.dropped(host(), &service, end) > 0.05),
                 "seed {seed}"

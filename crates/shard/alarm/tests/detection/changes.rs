@@ -101,7 +101,7 @@ fn the_rest_of_a_vector_that_is_hit_in_part_is_stopped_within_3_s() {
 fn a_rest_that_only_begins_with_a_new_vector_is_stopped_once_it_differs_from_a_service() {
     for (nth, change) in with_strangers().iter().enumerate() {
         let all = (0..9).map(|seed| leak_ms(seed, 100.0, change)).sorted().collect_vec();
-        assert!(all[4] <= 6000 && all[7] <= 12_000, "change {nth}: {all:?}");
+        assert!(all[4] <= 6000 && all[8] < LATER - CHANGE, "change {nth}: {all:?}");
     }
 }
 
