@@ -72,7 +72,9 @@ fn play(fault: Fault, seed: u64) -> Vec<(Shape, i64, i64)> {
     script.plan.members = script.plan.members.iter().cloned().chain(more).collect::<Vec<_>>().into();
     let (mut site, mut was_on) = (Vec::new(), false);
     let played = play_with(&script, |cluster, now| {
-        cluster.world.set_conditions(Conditions { delay: Duration::from_millis(75), ..Conditions::default() });
+        cluster
+            .world
+            .set_conditions(Conditions { delay: Duration::from_millis(75), ..Conditions::default() });
         let is_on = (FAULT_MS[0]..FAULT_MS[1]).contains(&now.ms_since(script.routers_start));
         if std::mem::replace(&mut was_on, is_on) != is_on {
             if is_on {
@@ -100,11 +102,15 @@ fn hosts_and_subnets_are_blocked_within_900_ms_and_within_1200_ms_as_a_site_fail
 #[ignore = "a measurement"]
 fn table() {
     let faults = [Fault::None, Fault::Silent, Fault::Mute, Fault::Deaf, Fault::Apart, Fault::SlowDisks];
-    let threads = faults.map(|fault| std::thread::spawn(move || Vec::from_iter((1..3).flat_map(|seed| play(fault, seed)))));
+    let threads = faults
+        .map(|fault| std::thread::spawn(move || Vec::from_iter((1..3).flat_map(|seed| play(fault, seed)))));
     for (fault, all) in faults.iter().zip(threads.map(|it| it.join().unwrap())) {
         print!("| {fault:?} |");
         let ends = [0, FAULT_MS[0] - 2000, FAULT_MS[0] + 2000, FAULT_MS[1], i64::MAX];
-        for (shape, span) in [Shape::Host, Shape::Subnet].into_iter().flat_map(|it| ends.windows(2).map(move |span| (it, span))) {
+        for (shape, span) in [Shape::Host, Shape::Subnet]
+            .into_iter()
+            .flat_map(|it| ends.windows(2).map(move |span| (it, span)))
+        {
             let some = all.iter().filter(|it| it.0 == shape && (span[0]..span[1]).contains(&it.1));
             let mut took_ms = Vec::from_iter(some.map(|it| it.2));
             took_ms.sort_unstable();
