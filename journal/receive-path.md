@@ -295,3 +295,6 @@ The collector then peaks at about 400 MiB. At 8 M a second, the length of a roun
 | 0.6 ms | 34, 17 |
 
 Decoding on while a lane sketches showed no gain at 5 ms. It stays, because the 1.5 ms round was measured with it. Twice `nfcapd`'s rate is still missed: one thread decodes, at about 130 ns a record.
+
+The decoding thread has since been relieved in two ways: [a steady stream's datagram costs less](steady-datagrams.md), and packing has
+[a thread of its own](a-line-of-stages.md), in a line that has replaced these rounds.
