@@ -4,7 +4,7 @@
 //! copy that has the most in it counts. Nothing waits for the other copy, and a collector's death loses nothing.
 //! The past does not say where its traffic came from, so no copy may stay or come once its rival has been folded.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
 
 use floodwall_model::Time;
@@ -118,9 +118,13 @@ struct Standing {
 
 #[derive(Clone, Default)]
 pub(super) struct Copies {
-    feeds: BTreeMap<Feed, Heard>,
+    feeds: HashMap<Feed, Heard>,
+    /// The same feeds, with kin together.
+    in_order: BTreeSet<Feed>,
     /// The feeds that may have a copy. It is kept up as feeds and relations change, since every reading of a log needs it.
     shared: HashMap<Feed, Standing>,
+    /// Their collectors.
+    sharing: HashSet<CollectorId>,
     relations: Relations,
     /// The slice of each [`Relation::Distinct`] that has a beginning.
     partings: BTreeMap<(Feed, Feed), Slice>,
@@ -142,6 +146,16 @@ impl LeftOut {
     pub(super) fn contains(&self, piece: &Piece) -> bool {
         Some(piece.sent()) <= self.through(feed_of(piece))
     }
+}
+
+/// What a folding does with a recent piece.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fate {
+    Counts,
+    /// It is left out, and may yet count.
+    Waits,
+    /// It is left out, and it or the copy that counts is about to be folded.
+    Goes,
 }
 
 pub(super) fn feed_of(piece: &Piece) -> Feed {
@@ -173,13 +187,14 @@ impl Copies {
 
     fn review_all(&mut self) {
         self.shared.clear();
+        self.sharing.clear();
         let feeds: HashSet<_> =
             self.feeds.keys().chain(self.relations.keys().map(|(feed, _)| feed)).copied().collect();
         feeds.into_iter().for_each(|feed| self.review(feed));
     }
 
     fn review(&mut self, feed: Feed) {
-        let presumed = self.feeds.range(feed.family()).map(|(other, _)| *other).filter(|other| {
+        let presumed = self.in_order.range(feed.family()).copied().filter(|other| {
             feed.is_presumed_copy_of(*other) && !self.relations.contains_key(&(feed, *other))
         });
         let former = self.partings.range(feed.pairs()).map(|((_, other), last)| (*other, *last)).collect();
@@ -196,14 +211,21 @@ impl Copies {
         }
         for other in standing.rivals.iter().map(|(rival, _)| rival).chain(&standing.elders) {
             self.shared.entry(*other).or_default();
+            self.sharing.insert(other.collector);
         }
         if !standing.rivals.is_empty() || !standing.former.is_empty() || !standing.elders.is_empty() {
             self.shared.insert(feed, standing);
+            self.sharing.insert(feed.collector);
         }
     }
 
     pub(super) fn rivals(&self, feed: Feed) -> impl Iterator<Item = (Feed, Slice)> {
         self.shared.get(&feed).into_iter().flat_map(|standing| standing.rivals.iter().copied())
+    }
+
+    /// Whether it may have a copy, or be one.
+    pub(super) fn is_shared(&self, feed: Feed) -> bool {
+        self.shared.contains_key(&feed)
     }
 
     /// Whether its collector left it out of its totals when it last sent sums.
@@ -212,7 +234,7 @@ impl Copies {
     }
 
     pub(super) fn has_any_at(&self, collector: CollectorId) -> bool {
-        self.shared.keys().any(|feed| feed.collector == collector)
+        self.sharing.contains(&collector)
     }
 
     /// Whether a feed may be the second copy of one that is still heard. Specimens are too few to show which has more.
@@ -234,7 +256,8 @@ impl Copies {
         let is_new = own.sent[0].is_none();
         (own.sent[0], own.idle, own.is_spare) = (own.sent[0].max(Some(sent)), 0, is_spare);
         if is_new {
-            let family: Vec<_> = self.feeds.range(feed.family()).map(|(kin, _)| *kin).collect();
+            self.in_order.insert(feed);
+            let family: Vec<_> = self.in_order.range(feed.family()).copied().collect();
             family.into_iter().for_each(|kin| self.review(kin));
         }
         self.rivals(feed).filter_map(|(rival, guard)| Some(self.feeds.get(&rival)?.sent[2]? + guard)).max()
@@ -249,6 +272,7 @@ impl Copies {
             heard.idle < MEMORY
         });
         if self.feeds.len() < count {
+            self.in_order.retain(|feed| self.feeds.contains_key(feed));
             self.review_all();
         }
     }
@@ -262,8 +286,7 @@ impl Copies {
     }
 
     fn outweighed(&self, pieces: &VecDeque<Piece>, packets: &Weights) -> LeftOut {
-        let mut through = HashMap::default();
-        let (mut left_out, mut newcomers) = (HashSet::default(), BTreeMap::new());
+        let (mut through, mut newcomers) = (HashMap::default(), Vec::new());
         for (feed, (_, own)) in packets {
             let Some(Standing { rivals, former, elders }) = self.shared.get(feed) else { continue };
             let rank = |feed: &Feed| (self.is_spare(*feed), *feed);
@@ -272,29 +295,42 @@ impl Copies {
                     .get(rival)
                     .is_some_and(|(_, theirs)| theirs > own || (theirs == own && rank(rival) < rank(feed)))
             };
-            left_out.extend(rivals.iter().any(outweighs).then_some(*feed));
-            through.extend(former.iter().filter(|it| outweighs(it)).map(|(_, last)| (*feed, *last)).max());
-            newcomers.extend((!elders.is_empty()).then_some((feed, (own, elders))));
+            if rivals.iter().any(outweighs) {
+                through.insert(*feed, Slice::MAX);
+            } else if let Some(last) = former.iter().filter(|it| outweighs(it)).map(|(_, last)| *last).max() {
+                through.insert(*feed, last);
+            }
+            let elders: Vec<Feed> = elders.iter().copied().filter(|it| packets.contains_key(it)).collect();
+            newcomers.extend((!elders.is_empty()).then_some((*feed, *own, elders)));
         }
-        for (feed, (own, elders)) in newcomers {
-            let elders: HashSet<_> = elders
-                .iter()
-                .copied()
-                .filter(|it| packets.contains_key(it) && !left_out.contains(it))
-                .collect();
+        if newcomers.is_empty() {
+            return LeftOut(through);
+        }
+        // When a cluster starts, there are hundreds of them. The pieces are gone through once for all.
+        let involved = newcomers.iter().flat_map(|(feed, _, elders)| elders.iter().chain([feed]));
+        let mut arrivals: HashMap<Feed, SmallVec<[(Slice, f64); 2]>> =
+            involved.map(|feed| (*feed, SmallVec::new())).collect();
+        for piece in pieces {
+            if let Some(own) = arrivals.get_mut(&feed_of(piece)) {
+                own.push((piece.arrived(), worth(piece)));
+            }
+        }
+        newcomers.sort_unstable_by_key(|(feed, ..)| *feed);
+        for (feed, own, mut elders) in newcomers {
+            elders.retain(|it| through.get(it) != Some(&Slice::MAX));
             if elders.is_empty() {
                 continue;
             }
             // What the elders had long before it must not outweigh its flood.
-            let began = pieces.iter().find(|piece| feed_of(piece) == *feed).map(Piece::arrived);
-            let lately = pieces.iter().filter(|piece| Some(piece.arrived() + SECOND) >= began);
-            if lately.filter(|piece| elders.contains(&feed_of(piece))).map(worth).sum::<f64>() >= *own {
-                left_out.insert(*feed);
-            } else if !left_out.contains(feed) {
-                left_out.extend(elders);
+            let began = arrivals[&feed].first().map(|(arrived, _)| *arrived);
+            let theirs = elders.iter().flat_map(|elder| &arrivals[elder]);
+            let lately = theirs.filter(|(arrived, _)| Some(arrived + SECOND) >= began);
+            if lately.map(|(_, worth)| worth).sum::<f64>() >= own {
+                through.insert(feed, Slice::MAX);
+            } else if through.get(&feed) != Some(&Slice::MAX) {
+                through.extend(elders.into_iter().map(|elder| (elder, Slice::MAX)));
             }
         }
-        through.extend(left_out.into_iter().map(|feed| (feed, Slice::MAX)));
         LeftOut(through)
     }
 
@@ -315,19 +351,21 @@ impl Copies {
         })
     }
 
-    /// Picks the pieces that must go before the first `due` are folded, if any must: all other copies of those.
-    pub(super) fn rivals_of_first(
-        &self,
-        log: &Log,
-        due: usize,
-    ) -> Option<impl Fn(usize, &Piece) -> bool + use<>> {
+    /// That of each recent piece if the first `due` are folded, unless all count. All other copies of those must go.
+    pub(super) fn fates(&self, log: &Log, due: usize) -> Option<Vec<Fate>> {
         let left_out = Some(self.left_out(log)).filter(|left_out| !left_out.is_empty())?;
-        let mut folded = HashMap::<Feed, Slice>::default();
-        for piece in log.recent().range(..due).filter(|piece| !left_out.contains(piece)) {
-            let newest = folded.entry(feed_of(piece)).or_insert(piece.sent());
-            *newest = piece.sent().max(*newest);
+        let (mut fates, mut folded) =
+            (Vec::with_capacity(log.recent().len()), HashMap::<Feed, Slice>::default());
+        for piece in log.recent().range(..due) {
+            if left_out.contains(piece) {
+                fates.push(Fate::Goes);
+            } else {
+                let newest = folded.entry(feed_of(piece)).or_insert(piece.sent());
+                *newest = piece.sent().max(*newest);
+                fates.push(Fate::Counts);
+            }
         }
-        let near = |feed| {
+        let near = |feed: Feed| {
             let former =
                 self.shared.get(&feed).into_iter().flat_map(|it| &it.former).map(|(it, _)| (*it, GUARD));
             self.rivals(feed)
@@ -335,9 +373,15 @@ impl Copies {
                 .filter_map(|(rival, guard)| Some(folded.get(&rival)? + guard))
                 .max()
         };
-        let near: HashMap<_, _> = left_out.0.keys().map(|feed| (*feed, near(*feed))).collect();
-        Some(move |place, piece: &Piece| {
-            left_out.contains(piece) && (place < due || Some(piece.sent()) <= near[&feed_of(piece)])
-        })
+        let bounds: HashMap<Feed, (Slice, Option<Slice>)> =
+            left_out.0.iter().map(|(feed, through)| (*feed, (*through, near(*feed)))).collect();
+        fates.extend(log.recent().range(due..).map(|piece| {
+            match bounds.get(&feed_of(piece)).filter(|(through, _)| piece.sent() <= *through) {
+                None => Fate::Counts,
+                Some((_, near)) if Some(piece.sent()) <= *near => Fate::Goes,
+                Some(_) => Fate::Waits,
+            }
+        }));
+        Some(fates)
     }
 }

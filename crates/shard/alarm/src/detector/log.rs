@@ -13,7 +13,7 @@ use itertools::Itertools;
 use prefetch_index::prefetch_index;
 use rangemap::RangeSet;
 
-use super::copies::Copies;
+use super::copies::{Copies, Fate};
 use super::outline::{Outline, STRIDE};
 use super::series::{Age, Amount, Grade, Piece, Series, Share, Slice, extent, second_of, slices_of};
 use super::shortfall::Refused;
@@ -227,10 +227,13 @@ impl Log {
         now: Slice,
         part_of: (IpNet, impl Fn(IpNet) -> Option<IpNet>),
     ) {
-        if let Some(is_rival) = copies.rivals_of_first(self, self.marks[0]) {
-            let short = copies.unmatched(self, Slice::MIN..Slice::MAX, &is_rival);
+        if let Some(fates) = copies.fates(self, self.marks[0]) {
+            let with = |fate: Fate| {
+                self.recent.iter().zip(&fates).filter(move |(_, it)| **it == fate).map(|(piece, _)| piece)
+            };
+            let short = copies.unmatched(self, with(Fate::Goes).collect(), with(Fate::Counts));
             self.short.extend(short);
-            self.take(is_rival);
+            self.take(|place, _| fates[place] == Fate::Goes);
         }
         let due = self.marks[0];
         if let Ok(Some(outline)) = self.outline.get_mut() {

@@ -312,6 +312,15 @@ pub(super) struct Series {
 
 impl Series {
     pub(super) fn new<'a>(range: Range<Slice>, shares: impl Iterator<Item = &'a Share>) -> Self {
+        Self::above(None, range, shares)
+    }
+
+    /// The same, with another series of that range added in. That must have no whole seconds.
+    pub(super) fn above<'a>(
+        below: Option<&Self>,
+        range: Range<Slice>,
+        shares: impl Iterator<Item = &'a Share>,
+    ) -> Self {
         // Until the end, each place holds the change in the traffic of a slice.
         let (mut before, mut seconds) = (vec![Amount::default(); range.len() + 2], Vec::new());
         let place = |slice: Slice| (slice - range.start) as usize;
@@ -331,10 +340,16 @@ impl Series {
         }
         meter::count(6 * before.len());
         let (mut rate, mut sum) = (Amount::default(), Amount::default());
-        for place in &mut before {
-            rate += *place;
+        let mut add_up = |change: Amount| {
+            rate += change;
             sum += rate;
-            *place = sum;
+            sum
+        };
+        match below {
+            Some(below) => {
+                before.iter_mut().zip(&below.before).for_each(|(it, more)| *it = add_up(*it) + *more)
+            }
+            None => before.iter_mut().for_each(|it| *it = add_up(*it)),
         }
         for second in 1..seconds.len() {
             seconds[second] = seconds[second] + seconds[second - 1];

@@ -4,10 +4,10 @@
 //! short. A collector may have carried its watch out too late to reach back to it. Or the copy of an export that counts may
 //! lack records which the other has, since it is chosen by all of a log's recent pieces.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use floodwall_model::{Epoch, Time};
+use foldhash::HashMap;
 use ipnet::IpNet;
 
 use super::copies::{Copies, Feed, feed_of};
@@ -36,39 +36,46 @@ impl Refused {
 }
 
 impl Copies {
-    /// The slices of each piece that `is_meant` picks in some slices, which is left out although no copy that counts has its packets.
-    pub(super) fn unmatched(
-        &self,
-        log: &Log,
-        slices: Range<Slice>,
-        is_meant: impl Fn(usize, &Piece) -> bool,
-    ) -> Vec<Range<Slice>> {
+    /// Whether a piece that lies in some slices is left out although no copy that counts has its packets.
+    fn lacks(&self, log: &Log, slices: Range<Slice>) -> bool {
         let left_out = self.left_out(log);
         if left_out.is_empty() {
-            return Vec::new();
+            return false;
         }
-        let (mut counted, mut others) = (BTreeMap::<(Feed, Slice), f64>::new(), Vec::new());
-        let near = slices.start.saturating_sub(APART)..slices.end.saturating_add(APART);
-        for (place, piece) in log.recent_in(near).enumerate() {
-            if !left_out.contains(piece) {
-                *counted.entry((feed_of(piece), piece.share.last)).or_default() +=
-                    f64::from(piece.share.sums[0]);
-            } else if is_meant(place, piece) {
-                others.push(piece);
-            }
+        let others = log.recent_in(slices.clone()).filter(|piece| left_out.contains(piece));
+        let near = log.recent_in(slices.start.saturating_sub(APART)..slices.end.saturating_add(APART));
+        !self.unmatched(log, others.collect(), near.filter(|piece| !left_out.contains(piece))).is_empty()
+    }
+
+    /// The slices of each of the `others`, which are left out, whose packets are not among those of the pieces that count.
+    pub(super) fn unmatched<'a>(
+        &self,
+        log: &Log,
+        mut others: Vec<&Piece>,
+        counting: impl Iterator<Item = &'a Piece>,
+    ) -> Vec<Range<Slice>> {
+        others.sort_by_key(|piece| piece.share.last);
+        let Some(latest) = others.last().map(|piece| piece.share.last + APART) else { return Vec::new() };
+        let mut counted = HashMap::<(Feed, Slice), f64>::default();
+        counted.reserve(others.len());
+        for piece in counting.filter(|piece| piece.share.last <= latest && self.is_shared(feed_of(piece))) {
+            *counted.entry((feed_of(piece), piece.share.last)).or_default() += f64::from(piece.share.sums[0]);
         }
         // A spare copy that goes on counting after its own pieces are refused lacks too few to show by their times.
         let is_beyond_spare = |piece: &Piece| {
             log.refused.0.as_ref().is_some_and(|run| run.contains(&piece.share.last))
                 && !self.is_spare(feed_of(piece))
         };
-        others.sort_by_key(|piece| piece.share.last);
         others.retain(|piece| {
             let (last, packets) = (piece.share.last, f64::from(piece.share.sums[0]));
             let mut left = packets;
             for (rival, _) in self.rivals(feed_of(piece)) {
-                for (_, there) in counted.range_mut((rival, last - APART)..=(rival, last + APART)) {
-                    (left, *there) = ((left - *there).max(0.0), (*there - left).max(0.0));
+                for slice in last - APART..=last + APART {
+                    if left > 0.0
+                        && let Some(there) = counted.get_mut(&(rival, slice))
+                    {
+                        (left, *there) = ((left - *there).max(0.0), (*there - left).max(0.0));
+                    }
                 }
             }
             left > ROUNDING * packets || is_beyond_spare(piece)
@@ -82,13 +89,12 @@ impl Detector {
     pub fn lacks_copy(&self, target: IpNet, epoch: Epoch) -> bool {
         let Some(row) = self.plan.customers.row_around(target) else { return false };
         let second = self.slices_of(epoch);
-        let is_in = |_, it: &Piece| second.start <= it.share.last && it.share.first() < second.end;
         self.tree.logs(target, row).any(|(prefix, node)| {
             // A new node has taken its recent pieces from the logs around it, but not their past.
             let is_its_own = target.contains(&prefix);
             (is_its_own || node.log.past_from(second.start).any(|(to, _)| target.contains(&to)))
                 && node.log.short.overlaps(&second)
-                || is_its_own && !self.tree.copies.unmatched(&node.log, second.clone(), is_in).is_empty()
+                || is_its_own && self.tree.copies.lacks(&node.log, second.clone())
         })
     }
 
