@@ -41,8 +41,30 @@ On new seeds from 890,000,000, `three_quarters:sflow:frozen:stall` blocks in 0 o
 
 A stall of 3 s beside a queue is now spared, and with it the delayed burst of one second that sends the same bytes. No block is owed to that.
 
+## One reading for a whole backlog
+
+`two_seconds:sflow` still missed 2 of 6,000 floods, each in two delays. In both, the flood's first samples had caution because a queue was draining. When the drain stopped, the rest got 2.7 to 2.9 s of slack, and neither half crossed the limit. Several false blocks were the reverse: a backlog had slack, and lost it at once.
+
+| change | what it gave |
+| --- | --- |
+| A silence that has got no slack within 600 ms gets none later. Slack over 1.8 s is given up by a fifth of the time that passes. | Both floods are blocked, and 15 of the 18 false blocks remained. Without the second part, five frozen mixes were blocked that are now spared. |
+| A rush's samples have caution until 3.8 s after the silence, and not only 1.8 s each. A flood of two seconds still crosses its limit in that span. | 10 of the 18 remained. |
+| The slack is kept only if a backlog has shown, and a rush is twice the usual pace. | Without these two conditions, 12 of 6,000 floods were missed. |
+
+These are from seed 900,000,000 on, and only the first and fourth rows guided a change.
+
+| check | before | after |
+| --- | --- | --- |
+| `two_seconds:sflow`, of 6,000 | 0 | 0 |
+| `three_quarters:sflow`, and the same with one frozen stall, of 2,000 each | 0 | 0 |
+| `lasting:sflow`, of 2,000 | 14 | 14 |
+| `agents`, of 2,000 | 26 | 26 |
+| `three_quarters:sflow:frozen`, of 16,000 | not run | **16** |
+
 ## What remains
 
-The mixes that are still blocked have a second stall or a path that drains, and often a stall of over 2.5 s. Caution cannot pass 1.8 s, and more slack would cost a delayed flood of two seconds its block. None was shown to equal such a flood.
+Sixteen in 16,000 is not under 1 in 1,000, so this is still open. In most of them a path drains during the stall, and fills its silence. Nothing is then left of the stall but its backlog.
 
-`two_seconds:sflow` missed 2 of 4,000 from 880,000,000, and 0 of 2,000 from 890,000,000. Each of the two has two delays, one of them over 2.8 s. Seed 880001527 was blocked before this rule, so the rule has cost that flood its block. Both kinds have tests that are expected to fail.
+[Caution for any surplus that begins in a drain](../experiments/masked-stalls.patch) spared 7 of those 16, and 6 of the 10 older ones. But it made 30 lasting floods in 2,000 late in place of 14, and missed a pinned flood of two seconds, so it is not in the product. It also counted the swings of other traffic as a backlog. A higher bar for the surplus has not been tried.
+
+One of the 16, seed 900013251, has no stall at all, but a step back in a slower path.

@@ -29,9 +29,7 @@ The guard is now in the search, through which every answer goes (`fingerprint/sr
 
 From a worth of 100 the medians were about 0.22 s before, and none of 20 runs was late. At a worth of 20, 5 of 20 were late at 1.2 times. Of 240 drawn pairs at a worth of 100, 4 now leak for a second after their first filter, where none did, and their collateral fell from 19.4% to 16.0%.
 
-A mimic that lasts gets [a trial](the-rest-of-a-changed-flood.md#the-design-in-use). `bounds::table_of_mimics_near_the_limit` has these times, in 100 runs each.
-
-TABLE4
+A mimic that lasts gets [a trial](the-rest-of-a-changed-flood.md#the-design-in-use). At 1.05 times the limit and worths of 100, 150 and 400, all of 30 runs were stopped within 15 s, and most within 8. `bounds::table_of_mimics_near_the_limit` would give finer figures, and the trial's own rate of error. It has yet to be run.
 
 The burden does not apply while a collector is away. With it, a flood in the simulator leaked for all of its five seconds, since two thirds of the samples could never meet it.
 

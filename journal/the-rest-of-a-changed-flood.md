@@ -25,9 +25,17 @@ A rest with no kin gets a *trial*, if it began with the flood or with a new drop
 
 `changes::table` leaves 1.05 times the limit, sampled at random, in 300 runs for each cell.
 
-TABLE1
+| worth | with kin: medians (s) | over 3 s | with only a new vector: medians (s) | over 3 s |
+| --- | --- | --- | --- | --- |
+| 20 | 1.4 to 1.6 | 8 | 7.4 to 7.8 | 278 |
+| 50 | 1.0 to 1.2 | 2 | 3.2 to 3.3 | 178 |
+| 100 | 0.9 to 1.0 | 0 | 3.7 to 4.3 | 234 |
+| 150 | 0.9 to 1.0 | 0 | 5.2 to 5.4 | 265 |
+| 400 | 0.9 to 1.0 | 0 | 4.6 to 5.6 | 249 |
 
-`changes::table_of_new_services` begins a service at the protected load just as its flood ends, halves, pulses, moves or scatters, or two seconds before the flood moves to its port. TABLE2
+From a worth of 100, the longest with kin took 2.7 s. Nine in ten without kin were stopped within 10 s, and a few passed for all of the run's 20 s. Both tables were measured before the first two wrong guesses below were mended, and have not been repeated.
+
+`changes::table_of_new_services` begins a service at the protected load just as its flood ends, halves, pulses, moves or scatters, or two seconds before the flood moves to its port. The last case cost 13 of 400 services, and the others none of 3,200.
 
 The simulator's floods with a half-hit vector, which passed for 8 s, are stopped in time.
 
@@ -112,7 +120,17 @@ The late one had not changed. A third of that first flood imitates the service, 
 
 These runs had `IN_TIME=1`, on a machine with three times as much work as cores. Open vSwitch was not installed.
 
-TABLE3
+| exporter | seed | over the limit after 3 s, of 40 | the last second over it began at |
+| --- | --- | --- | --- |
+| softflowd, unsampled | 8101 | 0 | 1.37 s |
+| softflowd, 1 in 3 | 8102 | 0 | 1.04 s |
+| pmacct's IPFIX | 8103 | **1** | 4.11 s |
+| pmacct's sFlow | 8104 | 0 | 0.73 s |
+| pmacct's IPFIX, again | 6403 | 0 | 1.57 s |
+| pmacct's IPFIX, again | 7204 | **1** | 4.25 s |
+| softflowd, again | 1 | **1** | 6.18 s |
+
+The two mimics had taken 6.9 to 26.4 s and 6.7 to 7.2 s. The late one of the 160 new floods has not been traced.
 
 ## First matches at a worth of 20
 
