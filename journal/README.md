@@ -49,9 +49,14 @@ the sketch. The files follow the data's path.
 - [Declared routers, and the copies that no record shows](declared-routers.md)
 - [Copies of an export under faults](copies-under-faults.md)
 - [Copies or parts, as a lasting fact](lasting-kinships.md)
+- [Looking for copies among thousands of routers](looking-for-copies.md)
 - [Sequence numbers behind a load balancer](balanced-numbers.md)
 - [The collector's cost for each record](counting.md)
 - [Receiving, and a collector on several cores](receive-path.md)
+- [What a steady stream's datagram costs](steady-datagrams.md)
+- [Old records on a shelf](old-records-on-a-shelf.md)
+- [The lanes of a collector](lanes-of-a-collector.md)
+- [One collector on several cores](a-line-of-stages.md)
 - [The time between deltas, and the number of shards](delta-interval.md)
 - [Delta identity, closes and the spool](delta-identity.md)
 - [The transport between nodes](transport.md)
@@ -84,7 +89,10 @@ the sketch. The files follow the data's path.
 - [Taking the leader out of the time to block](failover.md)
 - [Decisions in the log, and filters that do not lapse](decisions.md)
 - [One write to the edges for each flood](fan-out.md)
+- [Wide filters at a distance](wide-filters-at-a-distance.md)
+- [Adding up the edges' reports](adding-up-reports.md)
 - [A controller that comes back](rejoining.md)
+- [A controller's return](a-controllers-return.md)
 - [A snapshot travels in pieces](snapshot-pieces.md)
 - [Revoking a machine's keys](revocation.md)
 - [Replacing owners, and keeping limits](sync.md)
@@ -121,12 +129,14 @@ the sketch. The files follow the data's path.
 - [A choice of matches is followed by seven looks](looks-after-a-choice.md)
 - [A storm's victims borrow their matches](borrowed-matches.md)
 - [A crowd whose victims all get narrow matches](crowd-with-fine-rules.md)
+- [A detector among 2,000 routers](many-routers.md)
 - [Judging a filter by its matches](judging-matches.md)
 - [Stopping what a flow record hides](what-a-record-hides.md)
 - [What `installed` means, and moving an edge](installed.md)
 - [What a rule does to a packet](terms.md)
 - [Blocks that never reach the edge](blocks-that-never-arrive.md)
 - [A storm at a full FlowSpec edge](storm-at-a-full-edge.md)
+- [Covers ahead of need](covers-ahead-of-need.md)
 - [Filter, divert, blackhole](escalation.md)
 - [A step up needs a proof](proved-steps.md)
 - [Readings say what is sure](what-is-sure.md)
@@ -135,6 +145,7 @@ the sketch. The files follow the data's path.
 - [Reading the customer file](customer-file.md)
 - [One source of configuration](plans.md)
 - [A plan is dated after its commit](dating-plans.md)
+- [One table of rows, changed by differences](one-table.md)
 - [One prefix must not be one thread](placement.md)
 - [Limits that can be learned](learning-limits.md)
 - [A preview and a suggestion that say only what is known](preview.md)
@@ -165,7 +176,9 @@ the sketch. The files follow the data's path.
 - [Three real exporters, steady and stopped](three-real-exporters.md)
 - [Separate machines, and ten times the carrier](scale.md)
 - [The whole carrier, with a machine failing](whole-carrier.md)
+- [Answers that do not wait for detection](desk.md)
 - [Where the time goes](where-the-time-goes.md)
+- [A tier-1's worst hour](tier-1.md)
 - [Straight to the shards, or through a tier](topology.md)
 - [Keeping the truth of 12 million records a second](simulated-traffic.md)
 - [A benchmark on the carrier's real traffic](benchmark.md)

@@ -18,3 +18,43 @@ A pulse is timed at one polled edge, plus the time that its filter took to reach
 One machine holds about a tenth of this load, and most of what is in doubt grows faster than the load does: connections go with collectors times replicas, reports with edges times rules, and the plan's cost with nodes times rows. So only the whole size can show which of them breaks first.
 
 The nodes need about 100 cores at the surge, their routers 25, and the edges 40. With room for the network's own work, that is 37 machines of eight cores: one watcher, twelve for the controllers and replicas in three sites, and four in each of six sites for collectors and edges.
+
+## The first whole runs
+
+`experiments/tier1_on_machines.py` played 180 s on those 37 machines, with 150 ms between every two sites and packets of up to 60,000 bytes. The builds had neither LTO nor a profile. The machines were virtual, and their hosts took from nothing to 58% of a machine's time, so the routers were up to 4 s late and skipped 0.1 to 0.2% of their records. All 2,224 nodes served within 80 s of a cold start, before the delays were set.
+
+**The first run was void.** Its customer file had been written with another seed, so thousands of busy hosts had the wrong limits and filled the budget. `bench --attach` now refuses such a cluster. Its profile still showed that a collector spent 30% of its time writing sketches at 520,000 rows, and that edges had given up on the replicas and sent the controllers their whole reports.
+
+**The second run failed.** Its code was aa39e929 with the mended reports. The leader's site was cut off and killed at 120 s, and came back on empty disks at 140 s.
+
+| what must hold | what happened |
+| --- | --- |
+| No false block, and no count out of bound. | None was seen. Only 464,000 counts could be checked, all of windows that were not complete. |
+| Blocks take 900 ms at p99. | Before any storm, the first filters came after 6 to 13 s. Of 1,385 floods, 663 never had a rule. |
+| Every pulse is stopped within 3 s. | Of 20,000 victims, 5,175 were never stopped, and 9,723 late. |
+| Changes are in force within 10 s. | Over 1% were never accepted, and only about 37 plans came in 130 s. |
+| Windows are complete. | None of 112 was, and most questions got a 503. |
+| The site returns. | Its nodes did not serve 60 s after their restart. |
+
+| role | cores | the largest (MiB) | sent (MB a second) |
+| --- | --- | --- | --- |
+| 200 collectors | 59 | 914 | 916 |
+| 21 replicas | 33 | 2,983 | 43 |
+| 3 controllers | 5 | 1,890 | 190 |
+| 2,000 edges | 14 | 192 | 363 |
+
+That is 3,500 ns for each of 32 M records a second, from a cluster that was not doing its job.
+
+### Why
+
+The machines were a quarter to a half idle for most of it, so single threads were the limit, and not cores. These causes come from profiles and logs.
+
+| cause | what has been done |
+| --- | --- |
+| A replica's detector fell behind from the start. Its spans and its folding of copies cost by the number of routers, and a third of 2,000 were copies. | [Both are cheaper](many-routers.md). |
+| After the first pulse, a controller went through all of its accounts for each late line of a report. | They are [indexed](adding-up-reports.md). |
+| A busy controller left new connections silent, so 2,200 peers called again and again, each with a costly handshake. The leader took no connection from 51 s on. | New connections are kept alive, and handshakes are cheaper. |
+| Every edge held the whole table, which took 158 MB, and a returning site fetched it 370 times. | Edges get [an outline](one-table.md). |
+| A plan came every second, and each made replicas discard judgements and collectors rebuild routes. | Both outlast unrelated plans. Long flows are still cut at each. |
+
+None of those changes has been played at this size.

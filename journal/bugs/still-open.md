@@ -6,17 +6,16 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 
 | what goes wrong, and when | test |
 | --- | --- |
-| A blocked flood that changes, and is still hit in part, can [pass at 1.0 to 1.1 times its limit for 8 s or more](../the-rest-of-a-changed-flood.md) (one flood in two of six runs of the carrier or its half, and one of 800 floods of real packets). A fix dropped innocent services, and was undone. | `known_issue_the_rest_of_a_flood`, `known_issue_a_flood_whose_new_vector` |
-| A flood of which a part imitates the service, and leaves 1.0 to 1.1 times the limit, [can pass for 7 to 26 s](../the-rest-of-a-changed-flood.md#real-packets) (1 of 360 new floods of real packets). That is the price of sparing a service at the protected load. | `matches/random_floods_are_stopped` with `IN_TIME=1 EXPORTER=softflowd SEED=1` |
-| A rule may [drop up to 15% of a service](../mimics-and-first-filters.md#cheap-matches) for the last tenth of a flood, though its target would stay under the limit (38 to 46 of 60 runs for a quiet QUIC server). | `known_issue_a_service_is_not_traded` |
-| If an sFlow agent's uptime stands still in a stall that meets another stall or a delay, [0.75 times a limit is blocked](../frozen-uptime.md) in 18 of 16,000 runs. | `known_issue_an_uptime_that_stands_still` |
-| Behind an sFlow agent in two delays at once, one of them near 3 s, a flood of two seconds can be [missed](../frozen-uptime.md) (2 of 6,000 runs, one of them because of the fix for frozen uptimes). | `known_issue_two_seconds_are_blocked_in_two_delays` |
-| If undeclared copies become two routers with the same 17 to 40 senders, they [still count once](shared-scan-made-copies-add-up.md), in partial windows. A flood at 1.8 times the limit was then not blocked in 41 s. That is the price of keeping a filtered copy linked. | none |
+| Behind pmacct's IPFIX, one of 160 new floods of real packets [was over its limit for 4.1 s](../the-rest-of-a-changed-flood.md). The machine was overloaded, and it has not been traced. | `matches/random_floods_are_stopped` with `IN_TIME=1 EXPORTER=nfprobe SEED=8103` |
+| A rule may [drop up to 15% of a service](../mimics-and-first-filters.md) where sparing it would pass over 15% of the flood, though its target would stay under the limit. The goal that 85% of a flood is dropped asks for that, and the promise to spare a service forbids it. | none |
+| If an sFlow agent's uptime stands still in a stall that meets another stall or a draining path, [0.75 times a limit is blocked](../frozen-uptime.md) in 16 of 16,000 runs. Under 1 in 1,000 is allowed. | the exporters' `survey::` with `MIXES=900000000..900016000 CHECKS=three_quarters:sflow:frozen` |
+| If undeclared copies become two routers with the same few senders, and one has under a fifth of the records or loses many datagrams, they [may still count once](shared-scan-made-copies-add-up.md), in partial windows. This is known only by reasoning. | none |
 
 ## Storms and overload
 
 | what goes wrong, and when | test |
 | --- | --- |
+| At the whole tier-1, [floods are detected after 6 s, and a storm then stops the controllers](../tier-1.md#the-first-whole-runs), so that most floods are missed and no window is complete. A site that returns on empty disks had not come back after a minute. Five causes have been mended since, and it has not been played again. | `experiments/tier1_on_machines.py` |
 | Of 20,000 floods at once on one shard, [10 to 19% take over 3 s](../crowd-with-fine-rules.md), and up to 4.2 s. On the same machine 0.7.0 had up to 12%. | `floodwall bench --preset crowd --seed 1` |
 | With 10,000 victims under a budget of 3,000 at a BGP edge, on four busy cores, [the slowest victim takes 4.2 to 5.6 s](../storm-at-a-full-edge.md), and other customers' floods up to 5.6 s. | `edges/full_edge_stops_blocking_after_a_storm`, at that size |
 | Replicas that are held to half of their processor time [block up to 8 s after a flood begins](../../docs/performance.md#overload), and 11 s on a busy machine, once a carpet has begun. In [two of five runs](../cost-of-the-fixes.md#the-release), 1 and 10 of 204 floods took over 3 s. A short flood can then be missed, and a blocked one that changes can pass for over 3 s. | `known_issue_a_rationed_replica_judges` |
@@ -28,7 +27,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | With dual export, the 99th percentile of time to block is [160 to 300 ms longer](../../docs/performance.md#overload) when a collector dies. | `floodwall bench` with the loads listed there |
 | When 20,000 floods begin within a second on one shard, other customers' floods [take up to 1.3 s](../../docs/performance.md#overload). If the machine is short of processors too, they take 4.5 s or more, and the victims up to 34 s. Of 50,000 victims, a few take up to 3.6 s. In [quick builds on one idle machine](../cost-of-the-fixes.md#the-whole-crowd), 7 to 27% of 20,000 victims took over 3 s, and other floods up to 1.4 s. | `known_issue_a_slow_replica_proves` |
 | Replicas with half the processor time that they need refuse breakdowns and history, and may end rules and save minutes late. | `known_issue_a_rationed_replica_drafts` |
-| Collectors with half the processor time that they need block a rare flood [after up to 3.9 s](../rations.md#collectors) (2 floods in 15 runs). In a surge, a collector with about half a core [took up to 8 s](../surges.md). | `known_issue_between_holes` |
+| Collectors with half the processor time that they need block a rare flood [after up to 3.9 s](../rations.md#collectors) (2 floods in 15 runs). On a crowded machine it was up to 7.4 s, with 25 of 612 floods late. In a surge, a collector with about half a core [took up to 8 s](../surges.md). | `known_issue_between_holes` |
 | A few windows [stay partial after a surge](../dossiers.md#measurements), with "deltas are missing", even on an idle machine. On a busy one, [storms](../final-check-0.6.0.md#the-final-runs) have made collectors give up 25 windows' counts, delayed detection past a second, and caused 503s. | [the checker's](../../checker/README.md) `surges --seed 60101`, and `storm-v4`, `thousand-floods` and `chance` with `--seed 60602` |
 | On a machine with several times as much work as cores, [blocks, listings and ends come late](../final-check-0.7.0.md), and windows are partial or refused. A storm there left 1,692 of 50,000 IPv4 victims unfiltered after 25 s, and odd routers delayed other floods past 3 s. | [the checker's](../../checker/README.md) scenarios with `--seed 60602`, and `stress/odd_routers_stall_a_shard`, on such a machine |
 | An upgrade on badly starved machines can [lose records](../upgrades-at-one-moment.md), in a partial minute, and take 5.2 s to block (9 to 30% of the records in 5 of 20 runs). None has been measured at a fifth of the carrier. | `regressions/soak/upgrades.py`, on such machines |
