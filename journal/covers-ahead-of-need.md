@@ -35,7 +35,24 @@ A cover's whole protocols share a route only where a pace is stated, since [Noki
 
 ## Measured
 
-MEASURED
+Each run has real processes in six sites that are 150 ms apart, with one shard, four collectors and six edges, on 8 to 16 cores of an idle machine. Another customer's flood begins every 250 ms. Times are in ms. The two earlier runs had four cores of a busy machine, so their counts can be compared and their times cannot.
+
+| one pulse | slowest victim | other floods: median | slowest of 60 | changes |
+| --- | --- | --- | --- | --- |
+| before, on the busy machine | 3,826 | 1,964 | 3,046 | 10,219 |
+| now | 912 | 676 | 866 | 792 |
+| now, and the leader's site is lost 6 s in (two runs) | 851, 911 | 673, 672 | 889, 927 | 1,060, 500 |
+| now, in one site | 593 | 524 | 589 | 536 |
+| before, with a BGP edge and two protocols, on the busy machine | 7,280 | 3,016 | 5,026 | 12,434 updates |
+| now, at a router that installs 250 routes a second (three runs) | 2,875, 2,774, 2,886 | 695, 698, 699 | 983, 1,078, 1,102 | 573, 590, 605 updates |
+
+That router is BIRD, whose log of updates is played through a queue of that pace. The filters took in 2,038,000 innocent addresses, which is all of the 500 rows, against 1,634,000 before without the BGP edge.
+
+Three pulses at 0, 70 and 150 s were run once each way. With the site lost, no victim took over 943 ms or lost its filter, and 660 other floods took 764 ms at p99. At the slow router the pulses took 2,872, 0 and 2,651 ms, in 626, 92 and 813 updates, and other floods took 1,003 ms at p99. The second pulse found the first one's covers in place.
+
+A pulse that rises over a whole second is forecast less well. In the simulator it made 2,326 changes, against 1,110 for one that rises in 100 ms. At the slow edge they made 650 and 518, and took 2,853 and 2,549 ms.
+
+Two ways to lighten the replicas were tried, in one or two runs each: no specimens for a storm's victims, and a quarter of the credit for watches. The slowest other flood took 896 to 967 ms, against 866 to 927 without them, so neither was kept.
 
 ## Wrong guesses
 
@@ -45,4 +62,7 @@ MEASURED
 
 ## What remains
 
-REMAINS
+- **Other floods miss 900 ms at the slow router.** In most single pulses only the one that begins in the same moment is slow, with or without a pace. It is proved among the storm's first 1,500 hosts, and takes 590 ms in one site. The collectors' links carry ten times their usual bytes in that second, which is the likely cause. At the slow router it may also find 100 to 400 ms of routes ahead of it.
+- **A slow router removes covers late.** In the run of three pulses, the second one's covers were due to end just before the third began. The listings and the router's log together showed 6,720 victims that were stopped and then not, before their new covers came. The times fit ends that were still waiting their turn as the pulse began. That was not confirmed from the logs.
+- **Every victim inside a cover is still proved,** since the cover may miss its protocol. Collectors could leave out of the signs what a cover matches.
+- **Each edge presents all of its orphans.** With 2,000 edges and stalled commits, that is 2,000 copies of each warrant a second.

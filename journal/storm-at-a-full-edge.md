@@ -40,3 +40,5 @@ The leader made a full edge's covers only in a round with no other decision, and
 These were not the edge's. Their attack records showed proofs 7 to 16 s after the onset, and with a flood of 30 s all were blocked. The same hosts came last in run after run, which first suggested a collision in the table of signs. They were only the last of their rows.
 
 The second guess was the queue for admission, and reordering that was not enough. A trace of the replicas then showed hosts that were admitted at 5 s and proved at 10 to 17 s. Covers had come to stop nearly all of the storm by then, but each host inside them still had its turn first. Those hosts now go last for admission, and are judged in the round of the calm targets, which gets a seventh of the time that new floods do. They are still proved, since a cover may miss their protocol, and such a flood now waits longer at a replica that is short of time.
+
+A storm now gets its [covers ahead of need](covers-ahead-of-need.md), in about 600 updates.

@@ -36,7 +36,7 @@ This was first thought impossible, since a controller cannot know of a pause bey
 | Let an assent hold for 500 ms, and make the operator's command wait. | A heartbeat or so for each pause and withdrawal, and 500 ms more just after a controller is lost. |
 
 The third puts the cost where nobody counts milliseconds. Each assent names who else holds one, so a controller that has long been dead delays nothing.
-Wide filters still pay the round trip, because their danger is the cut itself, and no command is there to wait for it.
+Wide filters still pay the round trip, because their danger is the cut itself, and no command is there to wait for it. They have since come to pay it [only after a cut](wide-filters-at-a-distance.md).
 
 The empty edge was also thought impossible, as it cannot know of a pause. But the replicas can, and they are running whenever a flood is proved.
 If they have all forgotten it too, no running node knows of it, and the manual says so. Every running node is then just as it would be with no pause, where the flood is owed its filter. `a_pause_that_no_running_node_remembers` plays both.

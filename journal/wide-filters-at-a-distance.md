@@ -33,4 +33,21 @@ These are the median and the longest times in ms, of 160 floods on hosts and 60 
 
 The one flood over 900 ms began 212 ms after the deaf site had come back. Its cause was not traced.
 
-MEASURED
+On real processes, a tenth of the carrier ran in six such sites, on 8 to 12 cores of an idle machine. Each run had 430 floods and no wrong answer. The goals are 900 ms at p99, and 1.2 s within 2 s of the fault.
+
+| the leader's site | median | p99 | longest within 2 s |
+| --- | --- | --- | --- |
+| has no fault, with floods at twice the limit | 666 | 827 | |
+| has syncs of 1 s, as all do | 588 | 769 | 837 |
+| is apart | 605 | 902 | 780 |
+| is deaf | 618 | 905 | 865 |
+| is mute (two runs) | 616, 616 | 943, 914 | 892, 879 |
+| is silent (two runs) | 623, 615 | 999, 959 | 910, 867 |
+
+With no fault the nine /24s took 753 ms at the median and 841 ms at most, and one host took 2,199 ms for a cause that was not traced. In a second run of the deaf site and of the site apart, the host took processors away and the generator fell behind. Their p99 was 1,209 and 1,063 ms, and one flood near the fault took 1,465 ms.
+
+## What remains
+
+Four of the five faults miss 900 ms at p99, by 2 to 99 ms, and p99 there is the fourth slowest flood. In the second runs of the mute and the silent site, the slowest three were the same. Two are mixes of five protocols, which were detected after 835 to 923 ms, and the third is the carpet. The fourth was a host that began after the fault.
+
+The lost site also holds the only replica of one shard that is beside a controller, so that shard's floods take a third trip of 75 ms. A replica of each shard beside each controller should save that, and was not run.
