@@ -58,3 +58,7 @@ The machines were a quarter to a half idle for most of it, so single threads wer
 | A plan came every second, and each made replicas discard judgements and collectors rebuild routes. | Both outlast unrelated plans. Long flows are still cut at each. |
 
 None of those changes has been played at this size.
+
+## The third run
+
+The question is the same, for the code with those five changes: which of them were the cause, and what breaks next?
