@@ -17,7 +17,9 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | --- | --- |
 | At the whole tier-1, [floods are detected after 6 s, and a storm then stops the controllers](../tier-1.md#the-first-whole-runs), so that most floods are missed and no window is complete. A site that returns on empty disks had not come back after a minute. Five causes have been mended since, and it has not been played again. | `experiments/tier1_on_machines.py` |
 | Of 20,000 floods at once on one shard, [10 to 19% take over 3 s](../crowd-with-fine-rules.md), and up to 4.2 s. On the same machine 0.7.0 had up to 12%. | `floodwall bench --preset crowd --seed 1` |
-| With 10,000 victims under a budget of 3,000 at a BGP edge, on four busy cores, [the slowest victim takes 4.2 to 5.6 s](../storm-at-a-full-edge.md), and other customers' floods up to 5.6 s. | `edges/full_edge_stops_blocking_after_a_storm`, at that size |
+| At a router that installs 250 routes a second, with 150 ms between sites, other customers' floods [take 1.0 s at p99](../covers-ahead-of-need.md#what-remains) during a storm on 10,000 victims. The goal is 900 ms. | none |
+| At such a router, 6,720 victims [lost their filter](../covers-ahead-of-need.md#what-remains) in one run of three pulses. Probably the ends of their covers were still queued as the floods came back, and covering them again takes up to 2.7 s. That has not been confirmed. | none |
+| While one of six sites is silent, mute, deaf or apart, time to block is [902 to 999 ms at p99](../wide-filters-at-a-distance.md#what-remains). The goal is 900 ms. | none |
 | Replicas that are held to half of their processor time [block up to 8 s after a flood begins](../../docs/performance.md#overload), and 11 s on a busy machine, once a carpet has begun. In [two of five runs](../cost-of-the-fixes.md#the-release), 1 and 10 of 204 floods took over 3 s. A short flood can then be missed, and a blocked one that changes can pass for over 3 s. | `known_issue_a_rationed_replica_judges` |
 | When the whole carrier and its simulated routers get only about 24 cores, blocks take up to 26 s, and [one run missed 161 floods](../whole-carrier.md#the-benchmarks-own-faults). Another [missed 383](../fingerprints.md). | `floodwall bench --preset carrier` |
 | In a storm on 50,000 IPv6 hosts, on a machine that was busy with other work, [another customer's flood went unblocked for 15 s](../final-check-0.6.0.md#the-final-runs), until the run ended, and others took up to 14 s. After 10 s, 6,321 victims had neither a filter nor an alert. A collector that cannot keep up with a surge there has also missed a flood of 2.7 s. [Neither happened on an idle machine](../dossiers.md#measurements). | [the checker's](../../checker/README.md) `storm-v6 --seed 60602` and `surges --seed 60101` |

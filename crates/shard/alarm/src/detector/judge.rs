@@ -237,7 +237,8 @@ impl Detector {
         let (watch, asked_at) = track.asked;
         track.level == Level::Host
             || self.collectors.have_answered(watch, self.heard_until())
-            || self.collectors.has_only_stragglers(watch, self.heard_until())
+            // A rationed replica cannot afford to judge it again when the stragglers' sums come.
+            || (!self.ration.is_on && self.collectors.has_only_stragglers(watch, self.heard_until()))
             || self.heard_until().ms_since(asked_at) >= ANSWER_MS
     }
 
