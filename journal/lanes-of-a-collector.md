@@ -22,7 +22,9 @@ The example `collector_costs` plays seven of the whole carrier's routers into on
 
 Rules also reach the collector as changes, where it used to read the whole set three times, five times a second.
 
-TOTALS
+No whole figure for these lanes has been taken on an idle machine. Their functions add up to about 430 ns before and 250 after. On real processes, at 0.035 of the carrier, one run each gave three collectors 0.42 and 0.32 cores, which includes the changes to decoding and to prints.
+
+Three more changes have not been timed. The sketch keeps the routes of recent plans side by side, where one table was repainted back and forth for each long flow. A large flood's totals are found by a hint, where hundreds were searched. And replicas give the leader only the links that are near their share, which `experiments/link_costs.py` can measure.
 
 ## What failed, and wrong guesses
 
@@ -44,4 +46,6 @@ TOTALS
 | the sketch | 45 | A sort and a pass for each second. |
 | placing and filtering | 25 | |
 
-The first and the third are instructions on one record at a time. They would fall by much only if the decoder gave columns, so that eight records could share each instruction. With flow caches, long flows add about 55 ns in the sketch's runs, and their parts add to the totals.
+The first and the third are instructions on one record at a time. They would fall by much only if the decoder gave columns, so that eight records could share each instruction. With flow caches, long flows add about 55 ns in the sketch's runs, and their parts add to the totals. A run is also cut at every new plan, so with a plan each second it is sketched and sent once for each of its seconds.
+
+One difference is unexplained. In that run on real processes a replica got 0.09 sums a record where it had got 0.02, and took 188 MiB where it had taken 135. That is about what the load's one carpet would send as exact sums, as a blocked carpet should unless a replica has been behind. Why the older program sent fewer was not traced.

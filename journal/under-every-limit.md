@@ -35,7 +35,7 @@ A customer's token got a 503 for a minute after it gained addresses. That made a
 
 A close states what its stream's sketches have carried. With the customers' total alone, a lost delta that held only a link's traffic to nobody would have left the window complete, so links are in that sum too.
 
-With 20,000 links at 29,000 records a second, the nodes together went from 55% of a core to 64%. The leader took 3 points of that for reading every link twice a second, and the replica that answers it 3. That is a cost for each link and not for each record, and it is over the aim of 5% on so small a cluster.
+With 20,000 links at 29,000 records a second, the nodes together went from 55% of a core to 64%. The leader took 3 points of that for reading every link twice a second, and the replica that answers it 3. That is a cost for each link and not for each record, and it is over the aim of 5% on so small a cluster. Replicas now give the leader only the links that are near their share or have an alert, and what that saves has not been measured.
 
 The example `sketch_costs` times the counting lane alone, in a release build, at 200,000 records a second. These are the medians of three turns on a busy machine, in nanoseconds a record. A whole cluster spends about 1,500.
 
