@@ -18,3 +18,11 @@ At the tier-1 it is otherwise. A target there has samples from hundreds of route
 All relations were also rebuilt for each alarm that had news of a copy. That is now done once before a poll. It was read in the code, and the profiles began too late to show it.
 None of this changes what a span holds or which copy counts. A span costs a judgement less of its allowance, so fewer judgements run out of it.
 
+## What is measured
+
+The parts above are from `perf` on three machines of a whole tier-1, before the changes. The gain has not been timed, there or alone.
+
+`examples/many_routers.rs` in the alarm crate plays that shape in one process: 2,000 routers, 200 collectors, and 1,000 watched hosts that get 270,000 sums a second. After the changes a second of it took about 0.6 s on a crowded machine.
+`Sure::span` is no longer among its sixteen dearest functions. The dearest is `Copies::outweighed`, since every reading of a log weighs its feeds again.
+
+About 35% of a tier-1 replica's main thread went to looking for copies and to their tallies, outside the detector. A new feed also takes every older one that is 0.25 to 5 s behind as an elder. So routers that start some seconds apart may make relations by the square of their number, which has not been tried.

@@ -84,3 +84,17 @@ New floods had been getting whole protocols meanwhile. With descriptions again, 
 
 **A replica that restarted or died, and a controller with no connection to two replicas.** `experiments/long_stops.py` ran twice under load, on a machine with a load of 60 to 80. It stopped one replica and then all three for 39 to 45 s, and let all three run for only a millisecond at a time for 40 s.
 It did the same to one controller and then to all, with stops of up to 4 s. Ten seconds after each of the ten faults, every node was alive and had as many peers as before.
+
+## Thinning in place of stretches: a first try
+
+Collectors were made to thin whole datagrams by a hash, and to weigh the rest up. It lost, and is not in the product.
+The runs are `bench --scale 0.2 --seconds 60 --hold-collectors 0.5`, three side by side on 32 cores. Each cell has the time to block at p99, and the floods that were late. Neither made a false block.
+
+| | seed 1 | seed 2 | seed 3 |
+| --- | --- | --- | --- |
+| stretches | 3.6 s, 4 | 2.5 s, 0 | 6.3 s, 21 |
+| thinning | 5.4 s, 16 | 5.3 s, 16 | 4.9 s, 24 |
+
+Half of the time bought only a fifth of the datagrams. Heavier samples make cold hosts seem warm, and answering those watches took 19% of a collector. Keeping account of the samples that were drawn together took 8%.
+A record of about three packets is also kept or lost whole, so thinning to one in k multiplies the variance by 1 + 3(k − 1), and not by k.
+A second try should cap what one sample adds to a sign, and thin least the routers whose records are heavy.
