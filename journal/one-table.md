@@ -51,7 +51,7 @@ Much code had assumed that plans are rare. None of this showed in a test until t
 - A collector sent every record down its slow path for two seconds after any plan, which became always. Only addresses that have changed shards go that way now.
 - A judgement on another thread was thrown away if any plan had come meanwhile, and an unanswered proof was not repeated under a later one. Both now ask whether the plan touches their target.
 - Several walks over all kept plans, for each attack or each member, became quadratic.
-- An edge that held the whole table took 158 MB, where it had taken 54. It now holds the rows without their index.
+- An edge that held the whole table took 158 MB, where it had taken 54. It now holds the rows without their index. That should save about 60 MB, and has yet to be measured.
 
 ## The result
 
@@ -69,4 +69,5 @@ Four writers made ten changes a second through three controllers, on 499,825 row
 - A flow that lasts is sketched once for each plan that it spans, so at this pace up to 60 times. The part whose rows did not change could be one sketch, if that named each second's plan.
 - A sync still remembers a lost row's cells only in a comment.
 - The record of who has had each name grows by about 130 bytes with every new name, and is never pruned.
+- A million rows, and half an hour of changes on real processes, have not been played.
 - A wide row's carpet is judged afresh whenever a row inside it changes.
