@@ -97,4 +97,4 @@ The runs are `bench --scale 0.2 --seconds 60 --hold-collectors 0.5`, three side 
 
 Half of the time bought only a fifth of the datagrams. Heavier samples make cold hosts seem warm, and answering those watches took 19% of a collector. Keeping account of the samples that were drawn together took 8%.
 A record of about three packets is also kept or lost whole, so thinning to one in k multiplies the variance by 1 + 3(k − 1), and not by k.
-A second try should cap what one sample adds to a sign, and thin least the routers whose records are heavy.
+[A second try](../experiments/thinned-datagrams.patch) caps what one sample adds to a sign, and thins least the routers whose records are heavy. It has not been measured.
