@@ -57,8 +57,34 @@ The machines were a quarter to a half idle for most of it, so single threads wer
 | Every edge held the whole table, which took 158 MB, and a returning site fetched it 370 times. | Edges get [an outline](one-table.md). |
 | A plan came every second, and each made replicas discard judgements and collectors rebuild routes. | Both outlast unrelated plans. Long flows are still cut at each. |
 
-None of those changes has been played at this size.
-
 ## The third run
 
 The question is the same, for the code with those five changes: which of them were the cause, and what breaks next?
+
+It had the same layout and faults, seed 403, and a plain release build of 73002c1f. The hosts took up to 46% of a machine's time. **It failed too, but the controllers and edges now hold.**
+
+| | second run | third run |
+| --- | --- | --- |
+| a cold start, until every node serves (s) | 80 | 29 |
+| first filters from 10 to 20 s, median (ms) | about 8,000 | about 1,000 |
+| time to block, p50 and p99 (s) | too few to say | 13 and 53 |
+| floods with no rule, of 1,385 | 663 | 210, of which 178 began after 150 s |
+| the storm's victims, never stopped and late, of 20,000 | 5,175 and 9,723 | 0 and 2,394 |
+| false blocks | 0 | 0 |
+| windows that were answered as complete, of 112 | 0 | 0 |
+| cores of collectors, replicas, controllers and edges | 59, 33, 5.1, 14 | 46, 39, 2.5, 15 |
+| what edges send (MB a second) | 363 | 41 |
+| the largest replica and edge (MiB) | 2,983 and 192 | 4,657 and 123 |
+| the lost site, a minute after its restart | nothing served | edges and collectors served, and replicas did not |
+
+No count could be checked, since no question about a window was answered. Over 1% of the changes were again not accepted.
+
+### What stands in the way
+
+**A replica's own thread is full.** On each of the three machines that were looked at, it ran at 99.9% at 20, 40 and 80 s, long before the surge, while other cores were idle. Floods were then detected 5 to 12 s late, and reached the polled edge about 250 ms after that. Answers about windows wait for the same thread.
+
+Its profile is flat: alarms from 200 collectors, the search for copies among 2,000 routers, adding deltas to windows, and after a pulse `Copies::outweighed`. Much of that goes by routers and collectors, and not by records, so more shards would help little. Counting and the search for copies have to leave that thread, and alarms have to be filed on several.
+
+After the lost site came back, no flood was detected from 150 s on. That has not been traced.
+
+The largest load that is known to pass is the carrier's.

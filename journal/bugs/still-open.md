@@ -15,7 +15,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 
 | what goes wrong, and when | test |
 | --- | --- |
-| At the whole tier-1, [floods are detected after 6 s, and a storm then stops the controllers](../tier-1.md#the-first-whole-runs), so that most floods are missed and no window is complete. A site that returns on empty disks had not come back after a minute. Five causes have been mended since, and it has not been played again. | `experiments/tier1_on_machines.py` |
+| At the whole tier-1, [each replica's own thread is full](../tier-1.md#the-third-run). Floods are blocked after 13 s at the median, and no window is answered. Once a lost site had returned, no new flood was detected in the last 30 s of the run, and that site's replicas did not serve within a minute. | `experiments/tier1_on_machines.py` |
 | Of 20,000 floods at once on one shard, [10 to 19% take over 3 s](../crowd-with-fine-rules.md), and up to 4.2 s. On the same machine 0.7.0 had up to 12%. | `floodwall bench --preset crowd --seed 1` |
 | At a router that installs 250 routes a second, with 150 ms between sites, other customers' floods [take 1.0 s at p99](../covers-ahead-of-need.md#what-remains) during a storm on 10,000 victims. The goal is 900 ms. | none |
 | At such a router, 6,720 victims [lost their filter](../covers-ahead-of-need.md#what-remains) in one run of three pulses. Probably the ends of their covers were still queued as the floods came back, and covering them again takes up to 2.7 s. That has not been confirmed. | none |
