@@ -51,3 +51,19 @@ A user no longer notices the wait, and no machine waits for another. The cost is
 - **Replicas** spend an eighth of their time looking for copies, though this load has none.
 - **Edges** spend three quarters of their time outside the kernel, partly in walking all of their filters and rows for each change.
 - **Overload** is where blocks are really late. [Its figures](../docs/performance.md#overload) are seconds, and not tens of milliseconds.
+
+## After the first redesigns
+
+Half the carrier was played on one idle machine of 32 cores, with the leader killed, three times for each version in turn. Both were plain release builds, and drops went to every edge. Each cell has the three runs, in nanoseconds a record.
+
+| role | 0.7.0 | 73002c1f | the limit |
+| --- | --- | --- | --- |
+| collectors | 920, 950, 910 | 760, 800, 770 | 145 |
+| replicas | 460, 450, 440 | 400, 420, 400 | 55 |
+| controllers | 190, 190, 180 | 140, 150, 140 | 11 |
+| edges | 310, 320, 310 | 180, 190, 180 | 15 |
+| **the cluster** | **1,880, 1,900, 1,840** | **1,480, 1,560, 1,490** | **226** |
+
+That is 1.25 times the records for a CPU-second, where the goal is three times. The collectors' [decoding](steady-datagrams.md) and [lanes](lanes-of-a-collector.md) each lost two fifths in a process of their own, but whole collectors lost only a sixth against 0.7.0. Receiving and the fixed cost of ticks are unchanged, and the rest of that gap has not been explained. No build with a profile or fat LTO has been timed.
+
+At the tier-1's size, [one thread of each replica](tier-1.md#what-stands-in-the-way) is the limit.

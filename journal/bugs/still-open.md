@@ -6,6 +6,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 
 | what goes wrong, and when | test |
 | --- | --- |
+| At half the carrier, one of 2,109 floods at twice its limit [was stopped after 6.3 s](../../docs/performance.md#this-version-against-070). It began near the leader's death, and has not been traced. In the runs beside it, 0.7.0 took at most 1.9 s. | `floodwall bench --preset carrier --scale 0.5 --kill leader --seed 301`, in one run of three |
 | Behind pmacct's IPFIX, one of 160 new floods of real packets [was over its limit for 4.1 s](../the-rest-of-a-changed-flood.md). The machine was overloaded, and it has not been traced. | `matches/random_floods_are_stopped` with `IN_TIME=1 EXPORTER=nfprobe SEED=8103` |
 | A rule may [drop up to 15% of a service](../mimics-and-first-filters.md) where sparing it would pass over 15% of the flood, though its target would stay under the limit. The goal that 85% of a flood is dropped asks for that, and the promise to spare a service forbids it. | none |
 | If an sFlow agent's uptime stands still in a stall that meets another stall or a draining path, [0.75 times a limit is blocked](../frozen-uptime.md) in 16 of 16,000 runs. Under 1 in 1,000 is allowed. | the exporters' `survey::` with `MIXES=900000000..900016000 CHECKS=three_quarters:sflow:frozen` |
@@ -19,6 +20,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | Of 20,000 floods at once on one shard, [10 to 19% take over 3 s](../crowd-with-fine-rules.md), and up to 4.2 s. On the same machine 0.7.0 had up to 12%. | `floodwall bench --preset crowd --seed 1` |
 | At a router that installs 250 routes a second, with 150 ms between sites, other customers' floods [take 1.0 s at p99](../covers-ahead-of-need.md#what-remains) during a storm on 10,000 victims. The goal is 900 ms. | none |
 | At such a router, 6,720 victims [lost their filter](../covers-ahead-of-need.md#what-remains) in one run of three pulses. Probably the ends of their covers were still queued as the floods came back, and covering them again takes up to 2.7 s. That has not been confirmed. | none |
+| At an edge with `routes_per_second`, a new never-block exception, or a drop inside a wider rate limit, waits behind a storm's routes. This is known only from reading the code. | none |
 | While one of six sites is silent, mute, deaf or apart, time to block is [902 to 999 ms at p99](../wide-filters-at-a-distance.md#what-remains). The goal is 900 ms. | none |
 | Replicas that are held to half of their processor time [block up to 8 s after a flood begins](../../docs/performance.md#overload), and 11 s on a busy machine, once a carpet has begun. In [two of five runs](../cost-of-the-fixes.md#the-release), 1 and 10 of 204 floods took over 3 s. A short flood can then be missed, and a blocked one that changes can pass for over 3 s. | `known_issue_a_rationed_replica_judges` |
 | When the whole carrier and its simulated routers get only about 24 cores, blocks take up to 26 s, and [one run missed 161 floods](../whole-carrier.md#the-benchmarks-own-faults). Another [missed 383](../fingerprints.md). | `floodwall bench --preset carrier` |
