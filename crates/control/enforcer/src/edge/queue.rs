@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use floodwall_config::edge::Settings;
 use floodwall_model::{Filter, Instant};
-use floodwall_policy as policy;
+use floodwall_policy::{self as policy, Guard};
 use ipnet::IpNet;
 
 use super::bgp;
@@ -29,11 +29,12 @@ const MOST_MISJUDGED: usize = 4;
 /// The first goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Turn {
-    /// A single flood's, or an operator's. The newest goes first, since a crowd ahead of it is another customer's.
+    /// A single flood's, an operator's, or one that the plan demands. The newest goes first, since a crowd ahead of it is
+    /// another customer's.
     Urgent(Reverse<u64>),
     Block(u64),
     End,
-    /// A wider filter stops the same traffic, so the change lets nothing through and stops nothing.
+    /// A wider filter does the same to that traffic, so the change lets nothing through and stops nothing.
     Hidden,
 }
 
@@ -112,8 +113,7 @@ impl Queue {
                 self.pass_on(target, filter, &mut order);
                 continue;
             }
-            let spares_more = held.zip(filter.as_ref()).is_some_and(|(old, new)| old.except != new.except);
-            let is_urgent = spares_more || filter.as_ref().is_some_and(|it| it.manual.is_some());
+            let is_urgent = filter.as_ref().is_some_and(|it| it.manual.is_some());
             let new = Waiting { filter: None, order: number, version, is_urgent, is_large: false };
             let waiting = self.waiting.entry(target).or_insert(new);
             if !is_alike(waiting.filter.as_ref(), filter.as_ref()) {
@@ -150,8 +150,12 @@ impl Queue {
         let (changes, large) = (std::mem::take(&mut last.changes), std::mem::take(&mut last.large));
         let mut order = Order { changes, large, ..last.clone() };
         if self.turns.is_empty() {
-            self.turns
-                .extend(self.waiting.keys().map(|target| (self.turn(*target), *target)).collect::<Vec<_>>());
+            self.turns.extend(
+                self.waiting
+                    .keys()
+                    .map(|target| (self.turn(*target, &order.guard), *target))
+                    .collect::<Vec<_>>(),
+            );
             self.turns.sort_unstable_by_key(|(turn, target)| Reverse((*turn, target.prefix_len(), *target)));
         }
         // A simulated router goes on working while its enforcer sleeps.
@@ -180,14 +184,22 @@ impl Queue {
         lengths.map(move |length| IpNet::new_assert(target.addr(), *length).trunc())
     }
 
-    fn turn(&self, target: IpNet) -> Turn {
-        let waiting = &self.waiting[&target];
-        let both = waiting.filter.iter().chain(self.held.get(&target));
-        let classes = both.map(|it| it.touched()).reduce(|new, old| new | old).unwrap_or_default();
+    fn turn(&self, target: IpNet, guard: &Guard) -> Turn {
+        let (waiting, held) = (&self.waiting[&target], self.held.get(&target));
+        let changes_spared =
+            held.zip(waiting.filter.as_ref()).is_some_and(|(old, new)| old.except != new.except);
+        if changes_spared || held.is_some_and(|it| guard.correct(it) != Ok(None)) {
+            return Turn::Urgent(Reverse(waiting.order));
+        }
+        let both = || waiting.filter.iter().chain(held);
+        let classes = both().map(|it| it.touched()).reduce(|new, old| new | old).unwrap_or_default();
+        let does_the_same = |wider: &Arc<Filter>| {
+            covers(wider, target, classes) && both().all(|it| it.action == wider.action)
+        };
         let wanted = |net| self.waiting.get(&net).map_or(self.held.get(&net), |it| it.filter.as_ref());
         let is_plain = |it: &Arc<Filter>| it.manual.is_none() && it.step() == Default::default();
-        let is_hidden = waiting.filter.iter().all(is_plain)
-            && self.wider(target).filter_map(wanted).any(|it| covers(it, target, classes));
+        let is_hidden =
+            waiting.filter.iter().all(is_plain) && self.wider(target).filter_map(wanted).any(does_the_same);
         match waiting.filter {
             _ if is_hidden => Turn::Hidden,
             None => Turn::End,
@@ -256,7 +268,6 @@ fn is_alike(one: Option<&Arc<Filter>>, other: Option<&Arc<Filter>>) -> bool {
 #[cfg(test)]
 mod tests {
     use floodwall_model::{ClassSet, Plan};
-    use floodwall_policy::Guard;
 
     use super::*;
     use crate::edge::specimens::net;

@@ -1,6 +1,6 @@
 //! An edge whose routers install only so many routes a second.
 
-use floodwall_model::{Class, Filter};
+use floodwall_model::{Action, Class, Filter};
 
 use crate::rig::*;
 
@@ -67,6 +67,53 @@ async fn a_full_edge_keeps_its_budget_and_lets_no_flood_through_as_covers_replac
         assert!(held.len() <= 9 && hosts(100..105).iter().all(is_stopped), "{:?}", rig.targets());
     }
     until((Some(3), None), || rig.reported()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_inside_a_wider_rate_limit_passes_a_storm() {
+    let rig = paced().await;
+    let limit = Filter { action: Action::RateLimit { bps: 1_000_000 }, ..subnets(10..11).remove(0) };
+    rig.install(2, std::slice::from_ref(&limit)).await;
+    rig.commit(3, &[vec![limit], subnets(100..200)].concat());
+    wait_ms(200).await;
+    rig.push(3, 0, filter("10.0.10.7/32", &[Class::Udp]));
+    wait_ms(25).await;
+    assert!(rig.targets().contains(&"10.0.10.7/32".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_never_block_range_is_spared_ahead_of_a_storm() {
+    let mut rig = paced().await;
+    // Each range takes all of a filter or a part, with a wider filter around it or without.
+    let before = [subnets(10..13), hosts(20..21), vec![filter("10.0.8.0/22", &[Class::Udp])]].concat();
+    let spared =
+        ["10.0.10.0/24", "10.0.11.7/32", "10.0.12.7/32", "10.0.20.7/32"].map(|it| it.parse().unwrap());
+    rig.install(2, &before).await;
+    rig.commit(3, &[before, subnets(100..200)].concat());
+    wait_ms(200).await;
+    rig.replan(|policy| policy.never_block = spared.into_iter().collect());
+    wait_ms(200).await;
+    let is_dropped = |range: &ipnet::IpNet| {
+        let drops = |it: &Filter| it.target.contains(range) && !it.except.iter().any(|it| it.contains(range));
+        rig.handle.filters().iter().any(|it| drops(&it.filter))
+    };
+    assert!(!spared.iter().any(is_dropped) && rig.targets().len() < 50, "{:?}", rig.targets());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_storm_that_returns_loses_only_the_covers_that_went_before_its_first_proof() {
+    let rig = paced().await;
+    rig.install(2, &subnets(100..200)).await;
+    rig.commit(3, &[]);
+    wait_ms(600).await;
+    let left = rig.targets().len();
+    assert!((68..=71).contains(&left));
+    rig.commit(4, &subnets(100..200));
+    for _ in 0..130 {
+        wait_ms(5).await;
+        assert!(rig.targets().len() >= left - 1);
+    }
+    assert_eq!(rig.targets().len(), 100);
 }
 
 #[tokio::test(start_paused = true)]
