@@ -31,3 +31,16 @@ The test runs the manual's own script, with the real bgpq4 and a stand-in regist
 The controller merges, on the plan in force, and starts again if its commit is refused as stale. Merging in the command would have sent the whole file both ways for each try, and left the dashboard and the API without it.
 
 With 200,000 prefixes, a sync that changed nothing took 1.0 s, and a dry run of ten changes 1.4 s. Those are single runs of a development build on a busy machine.
+
+## Following BGP
+
+`sync --from-gobgp` polls each neighbour's inbound table, since GoBGP's stream of events shows no withdrawals when a session ends. It runs in the command and not in a node, so a feed of any size cannot take a controller's time while nothing changes. It refuses a GoBGP that serves an edge, where a large table slows every block.
+
+| question | chosen | against the other |
+| --- | --- | --- |
+| What is sent? | Only the new prefixes and the rows that are gone. The controller merges them into the plan in force. | A whole list would undo any row that another writer added since the plan was read. With `based_on` it would never be accepted at ten changes a second. |
+| When is a row missing for long enough? | Time counts only between two looks in a row with every session up. | Going by the last sighting would remove rows in the first look after a long outage, when the session is up and its table still incomplete. |
+| Where is that time kept? | In a file in the operator's folder. Losing it only keeps rows longer. | In the log, each flap of a route would be a commit. |
+| Are `community` and `origin_as` settings? | They are notes that the sync reads and checks. | Files of earlier releases may have notes under those headings, and no node needs them. |
+
+`regressions/ops/prefixes_follow_bgp.py` plays it with GoBGP 3 and two BIRDs.

@@ -44,9 +44,9 @@ use floodwall_model::{Customers, Member, Plan, Role};
 
 pub use base::Turn;
 pub use customers::{
-    Cells, Excerpt, LineChanges, NameKey, Owners, Revisions, RowEdits, RowKey, Scope, Sheet, Synced,
-    as_text_cell, changed_customers, edit_rows, idle_defaults, ignored_columns, is_setting, is_total,
-    merge_customers, parse_customers, rows_of, settings_of, sync_rows, write_customers,
+    BGP_HEADINGS, Cells, Excerpt, Holdings, LineChanges, NameKey, Owners, Revisions, RowEdits, RowKey, Scope,
+    Sheet, Synced, as_text_cell, changed_customers, edit_rows, idle_defaults, ignored_columns, is_setting,
+    is_total, merge_customers, name_cell, parse_customers, rows_of, settings_of, sync_rows, write_customers,
 };
 pub use download::{keeps_changes, split_download};
 pub use error::Error;

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 use self::former::Former;
-use crate::customers::{cells_by_prefix, plain_form};
+use crate::customers::{Only, cells_by_prefix, plain_form};
 use crate::replace::{PUBLIC, replace_file};
 use crate::{Cells, Config, Error, SourceFile};
 
@@ -62,20 +62,25 @@ pub(crate) enum Kind {
 impl Kind {
     pub(crate) const BOTH: [Self; 2] = [Self::Config, Self::Customers];
 
-    /// `None` for a file that cannot be read, which the cluster refuses anyway.
-    fn rows(self, text: &str) -> Option<Rows> {
-        let source = SourceFile { path: PathBuf::new(), text: text.into() };
+    /// At least the rows that are asked for. `None` for a file that cannot be read, which the cluster refuses anyway.
+    fn rows(self, source: &SourceFile, only: Only<'_>) -> Option<Rows> {
         let mut rows = match self {
             Self::Config => config_rows(source.toml().ok()?),
-            Self::Customers => cells_by_prefix(&source).ok()?,
+            Self::Customers => cells_by_prefix(source, only).ok()?,
         };
         rows.values_mut().for_each(|cells| drop(cells.insert(ROW.into(), LISTED.into())));
         Some(rows)
     }
 
+    fn rows_changed_by(self, text: &str, pulls: &[Vec<Change>]) -> Option<Rows> {
+        self.rows(&source_of(text), Only::Named(&pulls.iter().flatten().map(|it| it.row.as_str()).collect()))
+    }
+
     /// Adds to `former` each value that goes, also with its row.
     fn changes(self, old: &str, new: &str, former: &mut Former) -> Vec<Change> {
-        let rows = (old != new).then(|| self.rows(old).zip(self.rows(new)));
+        let [old, new] = [old, new].map(source_of);
+        let rows = (old.text != new.text)
+            .then(|| self.rows(&old, Only::Unlike(&new)).zip(self.rows(&new, Only::Unlike(&old))));
         let Some((old, new)) = rows.flatten() else { return Vec::new() };
         let (mut changes, mut gone) = (Vec::new(), Vec::new());
         for row in BTreeSet::from_iter(old.keys().chain(new.keys())) {
@@ -146,7 +151,7 @@ impl Pulled {
     /// If a text is from before some pull: a row that the text would put back.
     pub(crate) fn missed_by(&mut self, kind: Kind, text: &str) -> Option<String> {
         let pulls = Some(self.pulls(kind)).filter(|pulls| !pulls.is_empty())?;
-        let (rows, mut missed) = (kind.rows(text)?, None);
+        let (rows, mut missed) = (kind.rows_changed_by(text, pulls)?, None);
         for changes in pulls.iter().rev() {
             let now = |change: &Change| value(&rows, &change.row, &change.cell);
             let lacks: Vec<_> = changes.iter().filter(|it| now(it) == Some(&it.before)).collect();
@@ -162,8 +167,8 @@ impl Pulled {
 
     /// This text is in force, so the changes that it takes back were taken back on purpose.
     pub(crate) fn forget_undone(&mut self, kind: Kind, text: &str, dir: &Path) -> Result<(), Error> {
-        let has_pulls = !self.pulls(kind).is_empty();
-        let Some(rows) = has_pulls.then(|| kind.rows(text)).flatten() else { return Ok(()) };
+        let pulls = Some(self.pulls(kind)).filter(|pulls| !pulls.is_empty());
+        let Some(rows) = pulls.and_then(|pulls| kind.rows_changed_by(text, pulls)) else { return Ok(()) };
         self.forget(kind, dir, |change| value(&rows, &change.row, &change.cell) == Some(&change.before))
     }
 
@@ -224,6 +229,10 @@ impl Config {
         pulled.forget_undone(Kind::Config, &self.source.text, &self.dir)?;
         pulled.forget_undone(Kind::Customers, &customers.text, &self.dir)
     }
+}
+
+fn source_of(text: &str) -> SourceFile {
+    SourceFile { path: PathBuf::new(), text: text.into() }
 }
 
 fn path(dir: &Path) -> PathBuf {

@@ -4,7 +4,7 @@
 //! is read every second and the order is applied again to what was found. A new order is applied at once to
 //! what was last known, without waiting for a reading. But only a reading makes a filter count as installed.
 
-mod bgp;
+pub(crate) mod bgp;
 mod nftables;
 mod queue;
 #[cfg(test)]

@@ -1,10 +1,11 @@
 //! Changes some rows of a customer file, and leaves the rest of its text as the operator wrote it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use csv::{StringRecord, Terminator, WriterBuilder};
+use ipnet::IpNet;
 
-use super::header::{Column, Header};
+use super::header::{Column, Header, plain};
 use super::sync::retire_comments;
 use super::write::{as_text_cell, from_text_cell, name_cell};
 use super::{RowKey, is_filler, name_of, parse_communities, parse_flag};
@@ -31,16 +32,63 @@ pub fn rows_of(source: &SourceFile, customer: &str) -> Result<Vec<Cells>, Error>
     Ok(rows)
 }
 
-/// The cells that are not empty in every row, apart from its prefix, each in its [`plain_form`].
-pub(crate) fn cells_by_prefix(source: &SourceFile) -> Result<BTreeMap<String, Cells>, Error> {
+/// Who has each row, and what each customer's `*` row says.
+#[derive(Debug, Default)]
+pub struct Holdings {
+    pub owners: BTreeMap<IpNet, String>,
+    /// The headings are in lower case, with underscores between their words.
+    pub defaults: BTreeMap<String, Cells>,
+}
+
+impl Holdings {
+    pub fn read(source: &SourceFile) -> Result<Self, Error> {
+        let (header, records) = Header::find(source)?;
+        let usual = |name: &String| if name.starts_with('#') { name.clone() } else { plain(name) };
+        let (names, mut all) = (Vec::from_iter(header.names().iter().map(usual)), Self::default());
+        for record in records {
+            let (_, record) = record?;
+            match RowKey::of(&record, &header) {
+                Some(RowKey::Prefix(prefix)) => {
+                    all.owners.extend(name_of(&record, &header).map(|it| (prefix, it)))
+                }
+                Some(RowKey::Defaults(name)) => {
+                    _ = all.defaults.insert(name, filled_cells(&names, &record).collect())
+                }
+                None => {}
+            }
+        }
+        Ok(all)
+    }
+}
+
+/// Which of a file's rows are worth reading, since making the cells of all takes seconds for a large one.
+#[derive(Clone, Copy)]
+pub(crate) enum Only<'a> {
+    /// Those with these keys.
+    Named(&'a BTreeSet<&'a str>),
+    /// Those that this other file does not have word for word, under the same header.
+    Unlike(&'a SourceFile),
+}
+
+/// The cells that are not empty in some rows, apart from their prefixes, each in its [`plain_form`].
+pub(crate) fn cells_by_prefix(source: &SourceFile, only: Only<'_>) -> Result<BTreeMap<String, Cells>, Error> {
     let (header, records) = Header::find(source)?;
-    let (names, mut rows) = (header.names(), BTreeMap::new());
+    let (names, mut rows, mut alike) = (header.names(), BTreeMap::new(), HashSet::new());
+    if let Only::Unlike(other) = only
+        && let (its_header, its_records) = Header::find(other)?
+        && other.text[its_header.span] == source.text[header.span.clone()]
+    {
+        alike = its_records.map(|it| it.map(|(span, _)| &other.text[span])).collect::<Result<_, _>>()?;
+    }
     for record in records {
-        let (_, record) = record?;
+        let (span, record) = record?;
+        let key = (!alike.contains(&source.text[span])).then(|| RowKey::of(&record, &header)).flatten();
+        let is_wanted = |key: &String| !matches!(only, Only::Named(keys) if !keys.contains(key.as_str()));
+        let Some(key) = key.map(|it| it.to_string()).filter(is_wanted) else { continue };
         let mut cells: Cells = filled_cells(&names, &record).collect();
         cells.iter_mut().for_each(|(name, cell)| *cell = plain_form(name, cell, header.decimal));
         cells.remove("prefix");
-        rows.extend(RowKey::of(&record, &header).map(|key| (key.to_string(), cells)));
+        rows.insert(key, cells);
     }
     Ok(rows)
 }

@@ -23,8 +23,8 @@ use floodwall_model::{Action, Communities, Customers};
 
 pub use self::defaults::idle_defaults;
 use self::defaults::{Settings, Totals};
-pub use self::edit::{Cells, RowEdits, edit_rows, is_setting, rows_of};
-pub(crate) use self::edit::{cells_by_prefix, plain_form};
+pub use self::edit::{Cells, Holdings, RowEdits, edit_rows, is_setting, rows_of};
+pub(crate) use self::edit::{Only, cells_by_prefix, plain_form};
 use self::escalation::StepCells;
 use self::header::{Column, Header, check_length};
 use self::key::ANY_PREFIX;
@@ -34,7 +34,7 @@ pub use self::owners::Owners;
 pub use self::sheet::{Excerpt, LineChanges, NameKey, Revisions, Scope, Sheet};
 use self::spelling::Spellings;
 pub use self::sync::{Synced, is_total, sync_rows};
-pub use self::write::{as_text_cell, settings_of, write_customers};
+pub use self::write::{as_text_cell, name_cell, settings_of, write_customers};
 use crate::rate::{self, UNLIMITED, Unit};
 use crate::{Error, LimitTable, SourceFile, parse_network};
 
@@ -43,6 +43,9 @@ const MOST_PROBLEMS: usize = 10;
 const LONGEST_NAME: usize = 256;
 /// What a sync writes to make a comment of a row.
 const UNLISTED: &str = "# unlisted:";
+
+/// The notes in a `*` row by which a sync finds the customer's routes.
+pub const BGP_HEADINGS: [&str; 2] = ["community", "origin_as"];
 
 /// Reads a customer file. A limit that is absent or empty takes its value from the customer's `*` row, or else
 /// from `defaults`.
@@ -126,7 +129,7 @@ pub fn ignored_columns(source: &SourceFile) -> Result<Vec<String>, Error> {
     let remarks = columns.into_iter().zip(&headings).filter(|(column, _)| *column == Column::Remark);
     Ok(remarks
         .map(|(_, heading)| heading.trim().to_owned())
-        .filter(|heading| !heading.starts_with('#'))
+        .filter(|heading| !heading.starts_with('#') && !BGP_HEADINGS.contains(&&*header::plain(heading)))
         .collect())
 }
 

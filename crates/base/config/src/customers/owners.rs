@@ -25,19 +25,26 @@ pub struct Owners {
     pub(super) notes: Vec<String>,
     /// Its last line has no end.
     pub(super) may_be_cut: bool,
+    /// The list is a difference. These rows go, and all others stay unless it gives them away.
+    pub(super) gone: Option<BTreeSet<IpNet>>,
     /// For each of bgpq4's lists of a customer, whether it has a prefix of IPv4 and one of IPv6.
     answers: BTreeMap<String, Vec<[bool; 2]>>,
 }
 
 impl Owners {
     pub fn parse(source: &SourceFile) -> Result<Self, Error> {
-        let mut owners = Self { path: source.path.clone(), ..Self::default() };
+        Self::parse_with(source, None)
+    }
+
+    /// With the rows that are `gone`, the list need only have what is new, which may be nothing.
+    pub fn parse_with(source: &SourceFile, gone: Option<BTreeSet<IpNet>>) -> Result<Self, Error> {
+        let mut owners = Self { path: source.path.clone(), gone, ..Self::default() };
         match source.text.trim_start_matches('\u{feff}') {
             text if text.trim_start().starts_with('{') => owners.read_json(source, text)?,
             text if text.trim().is_empty() => {}
             _ => owners.read_csv(source)?,
         }
-        if owners.by_prefix.is_empty() {
+        if owners.by_prefix.is_empty() && owners.gone.is_none() {
             return Err(Error::in_file(&source.path, "it gives no prefix an owner"));
         }
         Ok(owners)

@@ -53,7 +53,9 @@ pub fn sync_rows(source: &SourceFile, mut owners: Owners, keeps_others: bool) ->
     }
     let donors = hand_over_in_pieces(&file, &mut owners);
     let others = file.live.iter().filter(|(prefix, row)| {
-        keeps_others && !owners.named.contains(&row.customer) && !file.is_given_away(**prefix, &owners)
+        let is_other = || keeps_others && !owners.named.contains(&row.customer);
+        owners.gone.as_ref().map_or_else(is_other, |gone| !gone.contains(prefix))
+            && !file.is_given_away(**prefix, &owners)
     });
     let kept = Vec::from_iter(others.map(|(prefix, row)| (*prefix, row.customer.clone())));
     owners.by_prefix.extend(kept);

@@ -25,7 +25,7 @@ fn looks_like_formula(text: &str) -> bool {
     text.trim_start_matches('\'').starts_with(FORMULA_STARTS)
 }
 
-pub(super) fn name_cell(name: &str) -> String {
+pub fn name_cell(name: &str) -> String {
     if name.starts_with('#') { format!("'{name}") } else { as_text_cell(name).into() }
 }
 

@@ -11,6 +11,8 @@ const EXTENDED_COMMUNITIES: u8 = 16;
 const LARGE_COMMUNITIES: u8 = 32;
 const WELL_KNOWN: u8 = 0x40;
 const OPTIONAL: u8 = 0xc0;
+/// The attribute's length takes two bytes.
+const LONG: u8 = 0x10;
 
 /// GoBGP takes any family's next hop in the plain attribute, and builds the multiprotocol one itself.
 pub(super) fn common(next_hop: IpAddr, communities: &[Community]) -> Vec<Vec<u8>> {
@@ -82,8 +84,35 @@ pub(super) fn communities(attributes: &[Vec<u8>]) -> impl Iterator<Item = &u8> {
     attributes.iter().filter(|it| matches!(it.get(1), Some(&(COMMUNITIES | LARGE_COMMUNITIES)))).flatten()
 }
 
+/// A received route's standard and large communities.
+pub(super) fn read_communities(attributes: &[Vec<u8>]) -> Vec<Community> {
+    let (shorts, longs) =
+        (value(attributes, COMMUNITIES).as_chunks().0, value(attributes, LARGE_COMMUNITIES).as_chunks().0);
+    let standard =
+        shorts.as_chunks().0.iter().map(|it: &[_; 2]| Community::Standard(it.map(u16::from_be_bytes)));
+    let large = longs.as_chunks().0.iter().map(|it: &[_; 3]| Community::Large(it.map(u32::from_be_bytes)));
+    standard.chain(large).collect()
+}
+
+/// The last AS of a received route's path, which GoBGP keeps in four bytes. An empty path has none, nor has one that ends in a set.
+pub(super) fn origin(attributes: &[Vec<u8>]) -> Option<u32> {
+    const AS_PATH: u8 = 2;
+    const SEQUENCE: u8 = 2;
+    let (mut rest, mut origin) = (value(attributes, AS_PATH), None);
+    while let [kind, count, after @ ..] = rest {
+        let (numbers, after) = after.split_at_checked(4 * usize::from(*count))?;
+        (rest, origin) =
+            (after, numbers.last_chunk().filter(|_| *kind == SEQUENCE).copied().map(u32::from_be_bytes));
+    }
+    origin
+}
+
+fn value(attributes: &[Vec<u8>], kind: u8) -> &[u8] {
+    let attribute = attributes.iter().find(|it| it.get(1) == Some(&kind));
+    attribute.and_then(|it| it.get(if it[0] & LONG == 0 { 3 } else { 4 }..)).unwrap_or_default()
+}
+
 fn attribute(flags: u8, kind: u8, value: &[u8]) -> Vec<u8> {
-    const LONG: u8 = 0x10;
     let header = match (value.len() as u16).to_be_bytes() {
         [0, length] => vec![flags, kind, length],
         [high, low] => vec![flags | LONG, kind, high, low],

@@ -37,6 +37,8 @@ const PATHS_A_REQUEST: usize = 1000;
 struct Version {
     service: &'static str,
     global_table: i32,
+    /// The table of what a neighbour has sent, before any policy.
+    inbound_table: i32,
     /// The table of what a neighbour is sent.
     outbound_table: i32,
     /// The direction of a soft reset that sends a neighbour its routes again.
@@ -52,6 +54,7 @@ struct Version {
 const V3: Version = Version {
     service: "apipb.GobgpApi",
     global_table: 0,
+    inbound_table: 2,
     outbound_table: 3,
     outwards: 1,
     exact: 0,
@@ -61,6 +64,7 @@ const V3: Version = Version {
 const V4: Version = Version {
     service: "api.GoBgpService",
     global_table: 1,
+    inbound_table: 3,
     outbound_table: 4,
     outwards: 2,
     exact: 1,
@@ -79,6 +83,8 @@ pub(super) struct Neighbours {
     pub(super) sessions: Vec<Session>,
     /// Those that wait for the enforcer to open their sessions.
     pub(super) shut: Vec<String>,
+    /// Those that are enabled, and have no session.
+    pub(super) lost: Vec<String>,
     /// Those that have sent GoBGP routes, and how many.
     pub(super) senders: BTreeMap<String, u64>,
 }
@@ -142,6 +148,8 @@ impl Gobgp {
             let address = || state.neighbor_address.clone();
             let waits = conf.as_ref().is_some_and(|it| it.admin_down && it.peer_group == PEER_GROUP);
             all.shut.extend((waits && state.admin_state == self.version.admin_down).then(address));
+            let is_lost = state.session_state != ESTABLISHED && state.admin_state != self.version.admin_down;
+            all.lost.extend(is_lost.then(address));
             let received: u64 = peer.afi_safis.iter().flat_map(|it| &it.state).map(|it| it.received).sum();
             all.senders.extend((received > 0).then(|| (address(), received)));
             all.sessions.extend(response.peer.and_then(Peer::session));
@@ -166,6 +174,18 @@ impl Gobgp {
         let note = |key, path: Path| _ = sent.insert(key, attributes::actions(&path.pattrs_binary));
         self.paths((self.version.outbound_table, neighbour), family, prefixes, note).await?;
         Ok(sent)
+    }
+
+    /// Gives each unicast route of one family that a neighbour has sent to `note`, with its attributes.
+    pub(super) async fn received(
+        &mut self,
+        neighbour: &str,
+        afi: u8,
+        mut note: impl FnMut(IpNet, &[Vec<u8>]),
+    ) -> Result<(), Status> {
+        let note =
+            |key: Key, path: Path| key.destination().into_iter().for_each(|it| note(it, &path.pattrs_binary));
+        self.paths((self.version.inbound_table, neighbour), (afi, UNICAST), &[], note).await
     }
 
     /// Sends a neighbour all that the policies now let out to it. The session stays up.

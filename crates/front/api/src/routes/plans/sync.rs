@@ -1,5 +1,6 @@
 //! Replacing who owns which prefixes, and nothing else.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use axum::{Extension, Json};
 use floodwall_config::{Owners, SourceFile, sync_rows};
 use floodwall_controller::{Actor, Base, Deed, Draft, Route};
 use floodwall_model::{LargeRemoval, Plan};
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
@@ -32,6 +34,15 @@ pub struct OwnerList {
     pub owners: String,
     /// The version of the plan that a dry run was made on. If it is given and another is in force, the answer is 409.
     pub based_on: Option<u64>,
+    /// With this, `owners` need only have the new prefixes. These rows go, and all others stay unless it gives them away.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub gone: Option<BTreeSet<IpNet>>,
+}
+
+struct List {
+    owners: SourceFile,
+    gone: Option<BTreeSet<IpNet>>,
 }
 
 #[derive(Clone, Copy, Deserialize, IntoParams)]
@@ -68,8 +79,9 @@ pub(in crate::routes) async fn sync(
 ) -> Result<Json<Synced>, Error> {
     let lane = api.plan_lane.clone();
     let work = async move {
-        let OwnerList { owners, based_on } = offload(move || json(&body)).await?;
-        let (list, began) = (Arc::new(SourceFile { path: "owners".into(), text: owners }), Instant::now());
+        let OwnerList { owners, based_on, gone } = offload(move || json(&body)).await?;
+        let owners = SourceFile { path: "owners".into(), text: owners };
+        let (list, began) = (Arc::new(List { owners, gone }), Instant::now());
         loop {
             let attempt = attempt(&api, &actor, query, list.clone(), based_on);
             let holds = !query.dry_run && based_on.is_none();
@@ -86,7 +98,7 @@ async fn attempt(
     api: &Api,
     actor: &Actor,
     query: SyncQuery,
-    list: Arc<SourceFile>,
+    list: Arc<List>,
     based_on: Option<u64>,
 ) -> Result<Synced, Error> {
     let (now, shared) = (InForce::read(api).await?, api.clone());
@@ -105,12 +117,12 @@ fn prepare(
     api: &Api,
     now: &InForce,
     query: SyncQuery,
-    list: &SourceFile,
+    list: &List,
     base: Base,
 ) -> Result<(Synced, Option<Draft>), Error> {
     let mut texts = now.with(None, None)?;
     let floodwall_config::Synced { text, mut notes, doubt } =
-        sync_rows(&texts.customers, Owners::parse(list)?, query.keep_others)?;
+        sync_rows(&texts.customers, Owners::parse_with(&list.owners, list.gone.clone())?, query.keep_others)?;
     let old =
         SourceFile { text: std::mem::replace(&mut texts.customers.text, text), path: Default::default() };
     let files_differ = old.text != texts.customers.text;
