@@ -86,6 +86,7 @@ def play(program: str, folder: Path, machine: str, start: str, saved: str) -> No
     if own.edges:
         collectors, edges = (f"{it.start}..{it.stop}" for it in (own.collectors, own.edges))
         part = ["--start-at", start, "--save", saved, "--only", collectors, "--edges", edges]
+        part += ["--list-at", str(LOST_SECONDS[0] - 3)]
         subprocess.run([program, "bench", "--attach", folder / "cluster", *LOAD, *part], check=True)
 
 

@@ -67,6 +67,9 @@ pub(crate) struct Args {
     /// Report drops to enforcers A up to B only, and list only their filters. The process that has the first watches the cluster
     #[arg(long, value_name = "A..B", value_parser = load::parse_range, requires_all = ["attach", "only"], help_heading = "Several machines")]
     edges: Option<Range<usize>>,
+    /// List the edges' filters this many seconds into the run too, such as just before you wipe some
+    #[arg(long, value_name = "SECOND", requires = "attach", help_heading = "Several machines")]
+    list_at: Option<u32>,
     /// Play nothing: join the files that `--save` wrote on each machine, and judge them
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["attach", "Load", "Part"])]
     judge: Vec<PathBuf>,
@@ -152,6 +155,7 @@ fn record(args: Args) -> Result<(Arc<World>, Recording)> {
         start,
         collectors,
         edges: args.edges.unwrap_or(0..usize::MAX),
+        list_at: args.list_at.map(|second| start.plus_ms(i64::from(second) * 1000)),
         from: args.part.from,
         dashboards,
         faults,

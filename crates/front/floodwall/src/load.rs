@@ -277,11 +277,12 @@ impl Part {
     }
 }
 
-/// Whether these customers include a world's own, under whose limits its background is innocent.
+/// Whether these customers are a world's own, under whose limits its background is innocent.
 pub(crate) fn is_made_for(world: &World, customers: &Customers) -> bool {
     let limits = |row: &Row| (row.prefix, row.limits.host, row.limits.subnet, row.limits.prefix);
     let found = |row: &Row| customers.covering(row.prefix).map(|id| limits(customers.row(id)));
-    world.customers().rows().iter().all(|row| found(row) == Some(limits(row)))
+    let own = world.customers().rows();
+    own.len() == customers.rows().len() && own.iter().all(|row| found(row) == Some(limits(row)))
 }
 
 /// Reaches the cluster that is running from `dir`.
@@ -303,4 +304,19 @@ pub(crate) fn interruption() -> Result<Arc<AtomicBool>> {
         signal_hook::flag::register(signal, flag.clone())?;
     }
     Ok(flag)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_customer_file_with_a_row_more_or_fewer_is_not_the_worlds_own() {
+        let world = World::new(Scenario::default()).unwrap();
+        let own = Vec::from_iter(world.customers().rows().iter().cloned());
+        let more = Row { prefix: "5.0.0.0/24".parse().unwrap(), ..own[0].clone() };
+        let files = [own.clone(), [&own[..], &[more]].concat(), own[1..].to_vec()];
+        let verdicts = files.map(|rows| is_made_for(&world, &rows.into()));
+        assert_eq!(verdicts, [true, false, false]);
+    }
 }

@@ -44,4 +44,8 @@ impl Outage {
     pub(crate) fn touches(&self, moment: Time) -> bool {
         (self.from.plus_ms(-IN_FLIGHT_MS)..=self.to.plus_ms(RECOVERY_MS)).contains(&moment)
     }
+
+    pub(crate) fn has_wiped_by(&self, moment: Time) -> bool {
+        self.wiped && self.from <= moment
+    }
 }

@@ -18,7 +18,7 @@ use crate::windows::Answer;
 use crate::writers::Changes;
 
 /// Opens the file, and ends in the format's version.
-const MAGIC: &[u8] = b"floodwall recording 5\n";
+const MAGIC: &[u8] = b"floodwall recording 6\n";
 
 /// One rule, as the controllers and every edge gave it.
 #[derive(Debug, Serialize, Deserialize)]

@@ -138,12 +138,16 @@ pub(crate) struct BlockScore {
     pub(crate) withdrawn: u32,
     pub(crate) missed: u32,
     pub(crate) late: u32,
+    /// Blocked in time at the edges that still showed when. Their times to block may be too low.
+    pub(crate) unknown: u32,
     pub(crate) false_blocks: u32,
     pub(crate) over_wide: u32,
     pub(crate) storm_victims: usize,
     /// Those of them that were inside some rule.
     pub(crate) storm_covered: usize,
-    /// Their times to block, where each is owed a rule.
+    /// Those of a pulse whose filters no sweep showed to be at every edge in time, or to lack at one.
+    pub(crate) storm_unknown: usize,
+    /// Their times to block, where each is owed a rule. For a pulse, that is the first filter seen at every edge.
     #[serde(skip)]
     pub(crate) storm_ms: Vec<i64>,
 }
@@ -152,6 +156,10 @@ pub(crate) struct BlockScore {
 pub(crate) struct CountScore {
     pub(crate) checked: u64,
     pub(crate) violations: u64,
+    /// Windows for which every question of an audit was answered.
+    pub(crate) audited: usize,
+    /// Those of them that were complete, and so held to both ends of the bound.
+    pub(crate) audited_complete: usize,
     /// Windows after the warm-up.
     pub(crate) windows: u64,
     /// Those of them that were complete four seconds after their end.
@@ -296,7 +304,13 @@ impl Report {
                 self.blocks.storm_covered, self.blocks.storm_victims
             )?;
         }
+        let BlockScore { unknown, storm_unknown, .. } = self.blocks;
+        if unknown > 0 || storm_unknown > 0 {
+            writeln!(f, "not seen at every edge in time: {unknown} floods, {storm_unknown} storm's victims")?;
+        }
         let CountScore {
+            audited,
+            audited_complete,
             checked,
             violations,
             windows,
@@ -310,6 +324,7 @@ impl Report {
             "counts: {checked} checked, {violations} out of bound, {} requests unanswered",
             unanswered.len()
         )?;
+        writeln!(f, "audited windows: {audited}, of which {audited_complete} complete")?;
         writeln!(f, "complete windows: {complete_windows} of {windows}, and {completed_later} more later")?;
         incomplete.first().into_iter().chain(unanswered.first()).try_for_each(|note| write_example(f, note))
     }

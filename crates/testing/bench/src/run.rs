@@ -68,6 +68,8 @@ pub struct BenchRun<'a> {
     pub collectors: Range<usize>,
     /// The positions of the enforcers that it tells of their drops, and whose filters it lists.
     pub edges: Range<usize>,
+    /// When to list those filters once more. An edge that is wiped forgets when it got them.
+    pub list_at: Option<Time>,
     /// The one address from which they all export, in place of the scenario's.
     pub from: Option<Ipv4Addr>,
     pub dashboards: u32,
@@ -91,7 +93,7 @@ impl BenchRun<'_> {
         let (mut rules, seen) = thread::scope(|scope| {
             let first_sweep =
                 start.plus_ms(-(self.world.floods().len().min(SWEPT_MOST) as i64) / SWEPT_PER_MS);
-            let sweeps = Sweeps { api, edges, first: self.edges.start as u32 };
+            let sweeps = Sweeps { api, edges, first: self.edges.start as u32, also_at: self.list_at };
             let rules = scope.spawn(move || sweeps.watch(first_sweep..self.last_block(), deadline));
             scope.spawn(|| self.poll(&mut traffic, deadline));
             scope.spawn(|| {

@@ -14,7 +14,7 @@ use crate::recording::{Rule, Rules};
 use crate::{Api, Node, edges};
 
 /// A rule lives a minute at least, so listing them this often misses none.
-const SWEEP_EVERY_MS: i64 = 55_000;
+pub(crate) const SWEEP_EVERY_MS: i64 = 55_000;
 
 #[derive(Deserialize)]
 struct Listed {
@@ -29,6 +29,8 @@ pub(crate) struct Sweeps<'a> {
     pub(crate) edges: &'a [&'a Node],
     /// The position of the first of them among all that are judged. Whoever has the very first asks the controllers too.
     pub(crate) first: u32,
+    /// A moment at which there must be a sweep.
+    pub(crate) also_at: Option<Time>,
 }
 
 impl Sweeps<'_> {
@@ -36,7 +38,7 @@ impl Sweeps<'_> {
     pub(crate) fn watch(&self, during: Range<Time>, deadline: &Deadline) -> Rules {
         let (mut rules, mut due) = (BTreeMap::new(), during.start);
         while due < during.end {
-            due = due.plus_ms(SWEEP_EVERY_MS).max(wall_clock()).min(during.end);
+            due = next_after(due, self.also_at).max(wall_clock()).min(during.end);
             if !deadline.sleep_until(due) {
                 return rules;
             }
@@ -74,5 +76,22 @@ impl Sweeps<'_> {
                 rule.installed_at.entry(position).or_insert(filter.installed_at);
             }
         }
+    }
+}
+
+fn next_after(last: Time, also_at: Option<Time>) -> Time {
+    let usual = last.plus_ms(SWEEP_EVERY_MS);
+    also_at.filter(|at| last < *at).map_or(usual, |at| at.min(usual))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sweep_that_is_asked_for_comes_once_and_puts_off_no_other() {
+        let sweeps =
+            std::iter::successors(Some(Time(0)), |last| Some(next_after(*last, Some(Time(117_000)))));
+        assert_eq!(Vec::from_iter(sweeps.take(5)), [0, 55_000, 110_000, 117_000, 172_000].map(Time));
     }
 }

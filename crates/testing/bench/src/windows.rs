@@ -1,6 +1,6 @@
 //! Asks about each window once it should have settled, and about some of them in every way that we can.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::mpsc;
 use std::thread;
@@ -20,7 +20,7 @@ use crate::deadline::Deadline;
 const SETTLE_MS: i64 = 4000;
 /// The most windows that are audited in one run, however long.
 const AUDITS_MAX: usize = 24;
-/// Fewer are audited if they would have more rows than this together.
+/// Where all audits together would have more of the plan's rows than this, each keeps a slice of them.
 const AUDITED_ROWS_MAX: usize = 2_000_000;
 /// An incomplete window is asked about again this much later, or at the end of the run if that is sooner.
 const AGAIN_AFTER_SECONDS: i64 = 45;
@@ -44,7 +44,7 @@ pub(crate) enum Question {
     Counts(Option<Protocol>),
 }
 
-const AUDIT: [Question; 6] = [
+pub(crate) const AUDIT: [Question; 6] = [
     Question::Customers,
     Question::Prefixes,
     Question::Subnets,
@@ -91,11 +91,46 @@ pub(crate) struct Window {
     pub(crate) rows: Vec<Row>,
 }
 
+/// The rows of an answer that are kept. Audits take the slices in turn, so each row is in several.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Slice {
+    pub(crate) nth: usize,
+    pub(crate) of: usize,
+}
+
+impl Slice {
+    pub(crate) const WHOLE: Self = Self { nth: 0, of: 1 };
+
+    pub(crate) fn has(self, key: &str) -> bool {
+        key.bytes().map(usize::from).sum::<usize>() % self.of == self.nth % self.of
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Answer {
     pub(crate) question: Question,
+    pub(crate) slice: Slice,
     pub(crate) window: Window,
     pub(crate) took_ms: f64,
+}
+
+impl Answer {
+    /// Only the breakdowns that grow with the plan are cut.
+    pub(crate) fn cut_to(mut self, slice: Slice) -> Self {
+        if matches!(self.question, Question::Customers | Question::Prefixes | Question::Subnets) {
+            self.slice = slice;
+            self.window.rows.retain(|row| slice.has(&row.key));
+            self.window.rows.shrink_to_fit();
+        }
+        self
+    }
+}
+
+/// The windows to audit among some, each with its slice of a plan of so many rows.
+fn audits(candidates: &[Epoch], rows: usize) -> BTreeMap<Epoch, Slice> {
+    let audited = candidates.iter().step_by(candidates.len() / (AUDITS_MAX + 1) + 1);
+    let of = (audited.len() * rows).div_ceil(AUDITED_ROWS_MAX).max(1);
+    audited.enumerate().map(|(nth, epoch)| (*epoch, Slice { nth, of })).collect()
 }
 
 /// The windows that an undisturbed cluster must complete: after the warm-up, and before the routers stop.
@@ -133,15 +168,14 @@ fn watch_with(
     let scenario = world.scenario();
     let steady = &steady_windows(start, scenario);
     let settled = |epoch| settled(epoch, scenario);
-    let audited: Vec<Epoch> = steady.clone().filter(|epoch| world.is_audited(*epoch)).collect();
-    let audits = (AUDITED_ROWS_MAX / world.customers().rows().len().max(1)).clamp(1, AUDITS_MAX);
-    let audited: Vec<Epoch> = audited.iter().copied().step_by(audited.len() / (audits + 1) + 1).collect();
+    let candidates = Vec::from_iter(steady.clone().filter(|epoch| world.is_audited(*epoch)));
+    let audited = audits(&candidates, world.customers().rows().len());
     let give_up_at = settled(steady.end).plus_ms(OVERTIME_MS);
     let (results, gathered) = mpsc::channel();
     // Returns whether the window was complete.
     let note = |epoch, question| {
         let result = if wall_clock() < give_up_at {
-            ask(epoch, question)
+            ask(epoch, question).map(|answer| answer.cut_to(*audited.get(&epoch).unwrap_or(&Slice::WHOLE)))
         } else {
             Err(anyhow!("earlier answers about window {epoch} left no time to ask for {question:?}"))
         };
@@ -151,7 +185,7 @@ fn watch_with(
     };
     let follow = &|epoch: Epoch| {
         let is_complete = note(epoch, Question::Protocols);
-        if audited.contains(&epoch) {
+        if audited.contains_key(&epoch) {
             AUDIT.into_iter().for_each(|question| _ = note(epoch, question));
         }
         let later = steady.end.min(epoch + AGAIN_AFTER_SECONDS);
@@ -208,7 +242,7 @@ fn ask(api: &Api, epoch: Epoch, question: Question, targets: &[IpNet]) -> anyhow
         body.is_none() || window.rows.len() == targets.len(),
         "{path} lacks a row for each target"
     );
-    Ok(Answer { question, window, took_ms })
+    Ok(Answer { question, slice: Slice::WHOLE, window, took_ms })
 }
 
 #[cfg(test)]
@@ -242,6 +276,17 @@ mod tests {
             Err(anyhow!("asked together"))
         });
         assert!(unanswered.len() >= 28 && unanswered.iter().all(|(_, why)| why != "held up"));
+    }
+
+    #[test]
+    fn a_large_plan_has_as_many_audits_as_a_small_one_and_every_row_is_in_some() {
+        let candidates = Vec::from_iter(0..720);
+        let (small, large) = (audits(&candidates, 1000), audits(&candidates, 520_000));
+        assert!(small.len() >= AUDITS_MAX && small.keys().eq(large.keys()));
+        for key in (0..=255).map(|n| format!("10.0.{n}.0/24")) {
+            assert!(small.values().all(|slice| slice.has(&key)));
+            assert!((3..=4).contains(&large.values().filter(|slice| slice.has(&key)).count()));
+        }
     }
 
     #[test]

@@ -16,9 +16,10 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use ureq::http::StatusCode;
 
+use crate::Api;
 use crate::deadline::{Deadline, joined};
-use crate::{Api, Node};
 
 /// Each waits for its answer, which can take several long round trips.
 const WRITERS_A_CHANGE_A_SECOND: u32 = 2;
@@ -55,7 +56,10 @@ pub(crate) fn write(api: &Api, world: &World, during: Range<Time>, deadline: &De
     let writers = if calm.is_empty() { 0 } else { rate * WRITERS_A_CHANGE_A_SECOND };
     let controllers = &Vec::from_iter(api.with_role(Role::Controller));
     let writer = |number: u32| {
-        let mut writer = Writer { api, controllers, turn: number as usize, last: BTreeMap::new() };
+        let send = |turn: usize, method: &str, path: &str, body: &str| {
+            api.send(controllers[turn % controllers.len()], method, path, body)
+        };
+        let mut writer = Writer::new(send, number as usize);
         let mut rng = SmallRng::seed_from_u64(world.scenario().seed ^ u64::from(number));
         let own = Vec::from_iter(calm.iter().skip(number as usize % calm.len()).step_by(writers as usize));
         let due = |n: u32| during.start.plus_ms(i64::from(n * writers + number) * 1000 / i64::from(rate));
@@ -93,31 +97,38 @@ fn change(writer: u32, n: u32, row: &Row) -> Change {
     }
 }
 
-struct Writer<'a> {
-    api: &'a Api,
-    controllers: &'a [&'a Node],
-    /// Whose turn it is among the controllers.
+/// `send` takes a turn among the controllers, a method, a path and a body.
+struct Writer<S> {
+    send: S,
     turn: usize,
     /// The last change of each row, if it was acknowledged, and when it comes into force.
     last: BTreeMap<IpNet, (Change, Time)>,
+    /// Rows whose joins were acknowledged, and which were gone before they left.
+    vanished: Vec<IpNet>,
 }
 
-impl Writer<'_> {
-    /// Returns when it comes into force.
+impl<S: Fn(usize, &str, &str, &str) -> Result<(StatusCode, String)>> Writer<S> {
+    fn new(send: S, turn: usize) -> Self {
+        Self { send, turn, last: BTreeMap::new(), vanished: Vec::new() }
+    }
+
+    /// Returns when it comes into force, at the latest.
     fn make(&mut self, change: Change, due: Time, deadline: &Deadline) -> Option<Time> {
-        self.last.remove(&change.prefix);
+        let mut is_there = self.last.remove(&change.prefix).is_some_and(|(last, _)| last.limits.is_some());
         while wall_clock().ms_since(due) < GIVE_UP_MS {
-            if let Ok(from) = self.attempt(&change) {
+            if let Ok(from) = self.attempt(&change, is_there) {
                 self.last.insert(change.prefix, (change, from));
                 return Some(from);
             }
+            // A try whose answer was lost may have removed it.
+            is_there = false;
             self.turn += 1;
             deadline.sleep_until(wall_clock().plus_ms(RETRY_MS)).then_some(())?;
         }
         None
     }
 
-    fn attempt(&self, Change { customer, prefix, limits }: &Change) -> Result<Time> {
+    fn attempt(&mut self, Change { customer, prefix, limits }: &Change, is_there: bool) -> Result<Time> {
         #[derive(Deserialize)]
         struct Accepted {
             from: Epoch,
@@ -130,15 +141,12 @@ impl Writer<'_> {
         };
         let (method, body) =
             limits.as_ref().map_or(("DELETE", String::new()), |limits| ("PUT", cells(limits)));
-        let (status, text) = self.api.send(
-            self.controller(),
-            method,
-            &format!("/api/v1/customers/{customer}/rows/{prefix}"),
-            &body,
-        )?;
-        // An earlier try, whose answer was lost, has removed it.
+        let path = format!("/api/v1/customers/{customer}/rows/{prefix}");
+        let (mut status, mut text) = (self.send)(self.turn, method, &path, &body)?;
         if status == 404 && limits.is_none() && text.contains(customer) {
-            return Ok(wall_clock());
+            self.vanished.extend(is_there.then_some(*prefix));
+            // The plan that removed it need not be in force yet. It is no later than the newest.
+            (status, text) = (self.send)(self.turn, "GET", "/api/v1/plans", "")?;
         }
         ensure!(status == 200, "{status} {text}");
         Ok(Time::start_of(serde_json::from_str::<Accepted>(&text)?.from))
@@ -153,20 +161,57 @@ impl Writer<'_> {
             Ok(is_kept) => (!is_kept).then(|| format!("{} is not as it left it", change.prefix)),
             Err(error) => Some(format!("{} could not be looked up: {error:#}", change.prefix)),
         };
-        changes.filter_map(fault).collect()
+        let vanished = self.vanished.iter().map(|prefix| format!("{prefix} was gone before it left"));
+        changes.filter_map(fault).chain(vanished).collect()
     }
 
     fn is_kept(&self, Change { prefix, limits, .. }: &Change) -> Result<bool> {
         // No row of a scenario ends where the one around it does.
         let path = format!("/api/v1/lookup/{}", prefix.broadcast());
-        let (status, text) = self.api.send(self.controller(), "GET", &path, "")?;
+        let (status, text) = (self.send)(self.turn, "GET", &path, "")?;
         ensure!(status == 200 || status == 404, "{status} {text}");
         let found: Value = serde_json::from_str(&text)?;
         let limit = found["limits"]["host_pps"].as_u64().filter(|_| found["prefix"] == json!(prefix));
         Ok(limit == limits.as_ref().map(|limits| limits.host.pps))
     }
+}
 
-    fn controller(&self) -> &Node {
-        self.controllers[self.turn % self.controllers.len()]
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+    use std::sync::atomic::AtomicBool;
+
+    use super::*;
+
+    /// A row joins and then leaves, with these answers after the join's. Returns when it had left, and whether it vanished.
+    fn leave(answers: &[(u16, &str)]) -> (Option<Time>, bool) {
+        let answers = RefCell::new([(200, r#"{"from": 1}"#)].iter().chain(answers));
+        let send = |_: usize, _: &str, _: &str, _: &str| {
+            let (status, text) = answers.borrow_mut().next().unwrap();
+            Ok((StatusCode::from_u16(*status)?, text.to_string()))
+        };
+        let world = World::new(Default::default()).unwrap();
+        let (mut writer, interrupted) = (Writer::new(send, 0), AtomicBool::new(false));
+        let [_, left] =
+            [Some(world.customers().rows().iter().next().unwrap().limits.clone()), None].map(|limits| {
+                let change = Change { customer: "new".into(), prefix: "5.0.0.0/24".parse().unwrap(), limits };
+                writer.make(change, Time(i64::MAX / 2), &Deadline::new(&interrupted))
+            });
+        (left, !writer.vanished.is_empty())
+    }
+
+    const GONE: (u16, &str) = (404, "new has no row");
+    const NEWEST: (u16, &str) = (200, r#"{"from": 77}"#);
+
+    #[test]
+    fn a_leave_whose_answer_was_lost_is_in_force_with_the_newest_plan() {
+        assert_eq!(leave(&[(503, ""), GONE, NEWEST]), (Some(Time::start_of(77)), false));
+        assert_eq!(leave(&[(503, ""), GONE, (503, ""), GONE, NEWEST]), (Some(Time::start_of(77)), false));
+    }
+
+    #[test]
+    fn a_row_that_is_gone_before_its_leave_is_first_sent_was_lost() {
+        assert!(leave(&[GONE, NEWEST]).1);
+        assert!(!leave(&[NEWEST]).1);
     }
 }

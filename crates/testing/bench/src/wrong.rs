@@ -28,6 +28,8 @@ pub(crate) enum Kind {
     Unanswered,
     Memory,
     LostChange,
+    /// The run saw too little to say.
+    Unknown,
 }
 
 #[derive(Debug, Default, Serialize)]

@@ -13,6 +13,7 @@ use floodwall_model::{Fingerprint, Selector, Time};
 use floodwall_traffic::{Flood, Leak, Score, Shape, Truth, World};
 use ipnet::IpNet;
 
+use super::reach::{Edges, expect_rare};
 use crate::recording::{Observations, Rule};
 use crate::report::{BlockScore, FloodKind, FloodOutcome};
 use crate::wrong::{Kind, Wrong};
@@ -61,10 +62,11 @@ pub(super) fn judge(
         judge.victim(number, flood, rules.get(&flood.target).map_or(&[], Vec::as_slice));
     }
     let storm: BTreeMap<_, _> = storm.into_iter().filter(|_| has_room).map(|it| (it.target, it)).collect();
-    for sighting in seen.sightings.iter().filter(|sighting| has_room && is_storms(sighting.target)) {
+    for sighting in seen.sightings.iter().filter(|sighting| is_storms(sighting.target)) {
         match storm.get(&sighting.target) {
             Some(flood) => judge.sighting(sighting, &[flood]),
-            None => judge.stray(sighting.target, true),
+            None if has_room => judge.stray(sighting.target, true),
+            None => judge.install_time(sighting),
         }
     }
 
@@ -89,27 +91,14 @@ pub(super) fn judge(
         is_first
             .then(|| judge.flood(number, flood, its_rules.min_by_key(|(_, rule)| first_installed(rule))))?
     });
-    (outcomes.collect(), judge.score)
+    let outcomes = Vec::from_iter(outcomes);
+    let Judge { score, wrong, .. } = judge;
+    expect_rare(score.unknown as usize, (score.blocked + score.unknown) as usize, "floods' filters", wrong);
+    (outcomes, score)
 }
 
 fn first_installed(rule: &Rule) -> Time {
     rule.installed_at.values().copied().min().unwrap_or(Time(i64::MAX))
-}
-
-/// When the last edge installed a rule, leaving out those that did so as they came back from an outage
-/// which began before the block was `due`, or which wiped them.
-pub(super) fn reached_all_reachable(
-    rule: &Rule,
-    due: Time,
-    seen: &Observations,
-    outages: &[Outage],
-) -> Option<Time> {
-    let was_away = |position: u32, at: Time| {
-        let mut met =
-            outages.iter().filter(|it| it.touches(at) && (it.from <= due || (it.wiped && it.from <= at)));
-        met.any(|outage| outage.enforcers.contains(&seen.enforcers[position as usize]))
-    };
-    rule.installed_at.iter().filter(|(position, at)| !was_away(**position, **at)).map(|(_, at)| *at).max()
 }
 
 fn kind_of(flood: &Flood) -> FloodKind {
@@ -156,9 +145,7 @@ impl Judge<'_> {
         }
     }
 
-    /// Checks what polling one edge showed: the filter's protocols, its stated time, and how long it stayed.
-    fn sighting(&mut self, sighting: &Sighting, floods: &[&Flood]) {
-        let Sighting { rule_id, target, matched, installed_at, appeared, removed_at } = sighting;
+    fn install_time(&mut self, Sighting { target, installed_at, appeared, .. }: &Sighting) {
         let error_ms = appeared.start.ms_since(*installed_at).max(installed_at.ms_since(appeared.end));
         if error_ms > CLOCK_TOLERANCE_MS {
             self.wrong.add(
@@ -166,6 +153,12 @@ impl Judge<'_> {
                 format!("the installed_at of {target} is {error_ms} ms from when polling saw it come"),
             );
         }
+    }
+
+    /// Checks what polling one edge showed: the filter's protocols, its stated time, and how long it stayed.
+    fn sighting(&mut self, sighting: &Sighting, floods: &[&Flood]) {
+        let Sighting { rule_id, target, matched, removed_at, .. } = sighting;
+        self.install_time(sighting);
         let carries = |protocol| floods.iter().any(|flood| flood.carries(protocol));
         let mut protocols = matched.iter().flat_map(|(_, matches)| matches.iter().map(|it| it.protocol));
         if let Some(idle) = protocols.find(|protocol| !floods.is_empty() && !carries(*protocol)) {
@@ -279,8 +272,8 @@ impl Judge<'_> {
         let rule = rule.map(|(_, rule)| rule);
         let everywhere =
             rule.filter(|rule| rule.acknowledged_at.is_some() && rule.edges() == self.seen.enforcers.len());
-        let installed_at =
-            everywhere.and_then(|rule| reached_all_reachable(rule, due, self.seen, self.outages));
+        let edges = Edges { seen: self.seen, outages: self.outages };
+        let installed_at = everywhere.and_then(|rule| edges.last_reached(rule, due));
         let blocked_at = installed_at.zip(widening_ms).map(|(at, ms)| at.plus_ms(ms));
         let is_early = |rule: &Rule| {
             // The truth follows a randomly sampled flood only at first, and later it may well have crossed.
@@ -324,6 +317,7 @@ impl Judge<'_> {
                     format!("the flood on {target} was blocked after {} ms", at.ms_since(from)),
                 );
             }
+            (Some(rule), Some(_), _) if edges.have_forgotten(rule, due) => self.score.unknown += 1,
             (_, Some(_), _) => self.score.blocked += 1,
             (None, None, None) => self.score.spared += 1,
         }

@@ -17,7 +17,7 @@ use ipnet::IpNet;
 use crate::deadline::joined;
 use crate::recording::Observations;
 use crate::report::CountScore;
-use crate::windows::{Answer, Question, Status, Window, steady_windows};
+use crate::windows::{AUDIT, Answer, Question, Status, Window, steady_windows};
 use crate::wrong::{Kind, Wrong};
 use crate::{Outage, Recording};
 
@@ -121,6 +121,9 @@ pub(super) fn judge(
     }
     let stretches = if has_stalled { findings.check_stretches(totals, seen) } else { Vec::new() };
     score.windows = steady.count() as u64;
+    let whole = || audits.values().filter(|answers| answers.len() > AUDIT.len());
+    let is_complete = |answers: &&Vec<&Answer>| answers.iter().all(|it| it.window.status == Status::Complete);
+    (score.audited, score.audited_complete) = (whole().count(), whole().filter(is_complete).count());
 
     let mut jobs = BTreeMap::<_, Vec<&Answer>>::new();
     for (epoch, answers) in audits.into_iter().filter(|(_, answers)| answers.len() > 1) {
@@ -200,13 +203,13 @@ fn audit(
         }
     }
     let mut findings = Findings::default();
-    for (Answer { window, .. }, mut truth) in answers.iter().zip(truths) {
+    for (Answer { window, slice, .. }, mut truth) in answers.iter().zip(truths) {
         let slack = slack_of(window);
         for row in &window.rows {
             findings.check(window, &row.key, row.count(), of_key(&truth, &row.key), slack);
         }
         window.rows.iter().for_each(|row| _ = truth.remove(&row.key));
-        for (key, truth) in truth {
+        for (key, truth) in truth.into_iter().filter(|(key, _)| slice.has(key)) {
             findings.check(window, &format!("{key}, which it does not list,"), Count::ZERO, truth, slack);
         }
     }

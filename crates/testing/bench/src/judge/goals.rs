@@ -40,7 +40,10 @@ pub(super) fn blocks(
 }
 
 /// Returns how long the changes took to come into force, which is for ever if one was not accepted.
-pub(super) fn changes(changes: &Changes, wrong: &mut Wrong) -> Option<Spread> {
+pub(super) fn changes(cluster: &ClusterSpec, changes: &Changes, wrong: &mut Wrong) -> Option<Spread> {
+    if cluster.changes_per_second > 0 && changes.in_force.is_empty() {
+        wrong.add(Kind::Unknown, "the scenario asks for changes of rows, and none was tried".to_owned());
+    }
     for fault in &changes.lost {
         wrong.add(Kind::LostChange, format!("after an acknowledged change, {fault}"));
     }

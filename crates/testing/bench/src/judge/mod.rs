@@ -4,6 +4,7 @@ mod blocks;
 mod counts;
 mod goals;
 mod pulses;
+mod reach;
 #[cfg(test)]
 mod tests;
 
@@ -74,7 +75,7 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
         block_in_outages_ms: outages.iter().map(during).collect(),
         twice_ms,
         twice_near_outage_ms,
-        change_ms: goals::changes(&seen.changes, &mut wrong),
+        change_ms: goals::changes(&scenario.cluster, &seen.changes, &mut wrong),
         dashboard_ms: Spread::of(seen.dashboard_ms.iter().copied()),
         dashboard_failures: seen.dashboard_failures,
         breakdown_ms: took_ms(false),

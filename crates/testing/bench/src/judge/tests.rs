@@ -7,9 +7,10 @@ use floodwall_traffic::{Generator, Matches, Pace, Scenario, World};
 use ipnet::IpNet;
 
 use super::judge;
+use super::reach::expect_rare;
 use crate::recording::{Observations, Rule};
-use crate::windows::{Answer, Lack, Question, Row, Status, Window};
-use crate::wrong::Kind;
+use crate::windows::{Answer, Lack, Question, Row, Slice, Status, Window};
+use crate::wrong::{Kind, Wrong};
 use crate::{Outage, Recording, Report, Sighting};
 
 const START: Time = Time(1_800_000_000_000);
@@ -109,7 +110,7 @@ fn judged_in(
         });
         let window =
             Window { epoch, status: Status::Complete, missing: Vec::new(), total, rows: rows.collect() };
-        seen.answers.push(Answer { question, window, took_ms: 1.0 });
+        seen.answers.push(Answer { question, slice: Slice::WHOLE, window, took_ms: 1.0 });
     }
     spoil(&mut seen, &world);
     let scenario = world.scenario().clone();
@@ -290,7 +291,12 @@ fn a_stall_may_move_records_to_the_next_partial_window_but_not_double_them() {
             for (epoch, tenths) in (last + 1..).zip(tenths) {
                 let (total, rows) = (total.map(|all| all * tenths / 10), Vec::new());
                 let window = Window { epoch, status: Status::Partial, missing: missing(), total, rows };
-                seen.answers.push(Answer { question: Question::Again, window, took_ms: 1.0 });
+                seen.answers.push(Answer {
+                    question: Question::Again,
+                    slice: Slice::WHOLE,
+                    window,
+                    took_ms: 1.0,
+                });
             }
         })
     };
@@ -299,23 +305,27 @@ fn a_stall_may_move_records_to_the_next_partial_window_but_not_double_them() {
 
 /// The kinds of wrong answer where a storm's row has these covers, each from one moment to another.
 fn pulse_under(covers: &[(i64, Option<i64>)], spoil: fn(&mut Observations)) -> Vec<Kind> {
+    judged_pulse(covers, &[], spoil).wrong.counts.into_keys().collect()
+}
+
+fn judged_pulse(covers: &[(i64, Option<i64>)], outages: &[Outage], spoil: fn(&mut Observations)) -> Report {
     let scenario = SCENARIO.replace("count = 12", "count = 12, rows = 1");
-    let report = judged_in(&scenario, Pace::default(), &[], |seen, world| {
+    judged_in(&scenario, Pace::default(), outages, |seen, world| {
         let row = world.customers().rows().iter().find(|row| row.customer == "wide-0").unwrap();
         for (from_ms, to_ms) in covers {
             add_rule(seen, row.prefix, START.plus_ms(*from_ms));
             seen.sightings.last_mut().unwrap().removed_at = to_ms.map(|ms| START.plus_ms(ms));
         }
         spoil(seen);
-    });
-    report.wrong.counts.into_keys().collect()
+    })
+}
+
+fn cover(seen: &mut Observations) -> &mut Rule {
+    seen.rules.get_mut("rule-1").unwrap()
 }
 
 #[test]
 fn a_pulse_must_be_stopped_in_time_everywhere_and_without_a_gap() {
-    fn cover(seen: &mut Observations) -> &mut Rule {
-        seen.rules.get_mut("rule-1").unwrap()
-    }
     assert_eq!(pulse_under(&[(8000, None)], |_| ()), []);
     assert_eq!(pulse_under(&[(9500, Some(11_000)), (11_000, None)], |_| ()), []);
     assert_eq!(pulse_under(&[(9500, Some(11_000)), (11_001, None)], |_| ()), [Kind::Lapsed]);
@@ -331,6 +341,73 @@ fn a_pulse_must_be_stopped_in_time_everywhere_and_without_a_gap() {
         pulse_under(&[(9500, None)], |seen| seen.sightings[1].matched[0].1 = matches("tcp")),
         [Kind::StormMissed]
     );
+}
+
+#[test]
+fn a_filter_that_no_sweep_saw_proves_nothing_of_the_other_edges() {
+    let unswept = |seen: &mut Observations| _ = seen.rules.remove("rule-1");
+    let replaced_at = |ms| judged_pulse(&[(9500, Some(ms)), (ms, None)], &[], unswept);
+    let (soon, late) = (replaced_at(11_000), replaced_at(12_500));
+    assert!(soon.passed() && soon.blocks.storm_ms.iter().all(|ms| *ms > 1900), "{soon}");
+    assert!(late.to_string().contains("in time: 0 floods, 12 storm's victims"), "{late}");
+    assert!(late.to_string().ends_with("1 Unknown"), "{late}");
+    assert_eq!(pulse_under(&[(9500, Some(14_000))], unswept), [Kind::Unknown]);
+    assert_eq!(pulse_under(&[(9500, None)], unswept), [Kind::NotEverywhere]);
+}
+
+#[test]
+fn a_filter_that_is_removed_later_must_still_have_reached_every_edge() {
+    let at_one_edge = |seen: &mut Observations| _ = cover(seen).installed_at.remove(&1);
+    assert_eq!(pulse_under(&[(9500, Some(80_000))], |_| ()), []);
+    assert_eq!(pulse_under(&[(9500, Some(80_000))], at_one_edge), [Kind::NotEverywhere]);
+    assert_eq!(pulse_under(&[(9500, Some(14_000))], at_one_edge), [Kind::Unknown]);
+}
+
+#[test]
+fn a_covers_install_time_must_agree_with_the_polls() {
+    let flattered = |seen: &mut Observations| seen.sightings[1].appeared.start = START.plus_ms(9540);
+    assert_eq!(pulse_under(&[(9500, None)], flattered), [Kind::InstallTime]);
+}
+
+#[test]
+fn a_wiped_edge_leaves_unknown_what_it_owed_before_and_is_excused_for_the_rest() {
+    let wiped_at = |ms| [Outage { wiped: true, ..cut(START.plus_ms(ms), START.plus_ms(20_000)) }];
+    let refilled = |seen: &mut Observations| {
+        seen.rules.values_mut().for_each(|rule| _ = rule.installed_at.insert(1, START.plus_ms(21_000)))
+    };
+    let verdict = |ms, spoil| {
+        let report = judged_pulse(&[(9500, None)], &wiped_at(ms), spoil);
+        (report.passed(), report.blocks.unknown, report.blocks.storm_unknown)
+    };
+    assert_eq!(verdict(9000, refilled), (true, 0, 0));
+    assert_eq!(verdict(11_000, refilled), (false, 1, 0));
+    assert_eq!(verdict(15_000, refilled), (false, 1, 12));
+    assert_eq!(verdict(15_000, |_| ()), (true, 0, 0));
+}
+
+#[test]
+fn one_unknown_block_in_a_hundred_is_rare_and_two_are_not() {
+    let passes = |unknown| {
+        let mut wrong = Wrong::default();
+        expect_rare(unknown, 100, "filters", &mut wrong);
+        wrong.all.is_empty()
+    };
+    assert_eq!([1, 2].map(passes), [true, false]);
+}
+
+#[test]
+fn a_slice_of_a_breakdown_must_have_all_of_its_own_rows_and_no_others() {
+    let lacks_a_row = |nth: usize| {
+        let report = judged(|seen, _| {
+            let first = hosts(seen).rows.remove(0).key;
+            let own = (0..2).find(|nth| Slice { nth: *nth, of: 2 }.has(&first)).unwrap();
+            let slice = Slice { nth: own + nth, of: 2 };
+            hosts(seen).rows.retain(|row| slice.has(&row.key));
+            seen.answers[1].slice = slice;
+        });
+        !report.passed()
+    };
+    assert_eq!([0, 1].map(lacks_a_row), [true, false]);
 }
 
 #[test]
@@ -353,6 +430,9 @@ fn a_change_that_is_slow_refused_or_lost_fails() {
     assert_caught("into force", |seen, _| seen.changes.in_force.push(change(Some(10_001))));
     assert_caught("into force", |seen, _| seen.changes.in_force.push(change(None)));
     assert_caught("acknowledged change", |seen, _| seen.changes.lost.push("it is gone".into()));
+    let idle =
+        judged_in(&format!("cluster.changes_per_second = 1{SCENARIO}"), Pace::default(), &[], |_, _| ());
+    assert!(idle.to_string().ends_with("1 Unknown"), "{idle}");
 }
 
 #[test]
