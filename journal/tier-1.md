@@ -11,7 +11,7 @@
 | One watcher would have to fetch 2,000 listings of 3,000 filters, which is gigabytes a minute. | Each machine lists its own edges, and keeps only the first and the last to install each rule. |
 | A storm under a short budget was owed nothing. | Each victim of a pulse must be stopped within 3 s by any filter around it, with no gap until its flood ends. |
 
-A pulse is timed at one polled edge, plus the time that its filter took to reach the last of the others. A filter that is replaced before any listing is taken to have reached them as soon as that one.
+A pulse is timed at one polled edge, plus the time that its filter took to reach the last of the others. Only a filter that a listing showed at every edge counts. Floods that no listing can settle are counted as unknown, and fail the run if they are over 1%.
 
 ## The question for separate machines
 
@@ -81,10 +81,14 @@ No count could be checked, since no question about a window was answered. Over 1
 
 ### What stands in the way
 
-**A replica's own thread is full.** On each of the three machines that were looked at, it ran at 99.9% at 20, 40 and 80 s, long before the surge, while other cores were idle. Floods were then detected 5 to 12 s late, and reached the polled edge about 250 ms after that. Answers about windows wait for the same thread.
+**A replica's own thread is full.** On each of the three machines that were looked at, `top -H` showed it at 99.9% at 20, 40 and 80 s, long before the surge, while other cores were idle. That figure was later found to be the whole process's, cut off at one core, so it proved nothing. The scheduler's own counts, on one machine with 2,000 routers, did show the thread at 93 to 100%. Floods were then detected 5 to 12 s late, and reached the polled edge about 250 ms after that. Answers about windows wait for the same thread.
 
 Its profile is flat: alarms from 200 collectors, the search for copies among 2,000 routers, adding deltas to windows, and after a pulse `Copies::outweighed`. Much of that goes by routers and collectors, and not by records, so more shards would help little. Counting and the search for copies have to leave that thread, and alarms have to be filed on several.
 
 After the lost site came back, no flood was detected from 150 s on. That has not been traced.
 
 The largest load that is known to pass is the carrier's.
+
+## The fourth run
+
+A replica now [counts beside its detector](counting-beside-detection.md), and [weighs copies more cheaply](many-routers.md). One machine cannot say whether that is enough, because 200 collectors and their routers fill it before a replica has a whole shard's load. So the question for the same 37 machines is how busy each of a replica's threads is at the whole load, by the scheduler's counts, and whether detection survives the site's return.
