@@ -22,8 +22,8 @@ use super::difference::{Announced, Difference, is_announced};
 use crate::plan;
 
 const ABSENCES: &str = "missing-from-bgp.json";
-const LEAST_PAUSE: Duration = Duration::from_secs(2);
-/// A pause is this many times as long as the round before it, so that a large table keeps nobody busy.
+const PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
+/// A pause is this many times as long as the round before it, within those bounds, so that a large table keeps nobody busy.
 const PAUSE_A_ROUND: u32 = 4;
 const PATIENCE: Duration = Duration::from_secs(600);
 
@@ -40,7 +40,7 @@ pub(super) fn run(args: &Args, api: SocketAddr) -> Result<()> {
             return outcome;
         }
         standing = warnings;
-        std::thread::sleep(LEAST_PAUSE.max(PAUSE_A_ROUND * began.elapsed()));
+        std::thread::sleep((PAUSE_A_ROUND * began.elapsed()).clamp(PAUSES[0], PAUSES[1]));
     }
 }
 

@@ -1,4 +1,3 @@
-
 use floodwall_model::Policy;
 
 use super::*;
