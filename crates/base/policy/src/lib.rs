@@ -4,6 +4,7 @@ mod grounds;
 mod guard;
 pub mod seniority;
 mod terms;
+mod turns;
 
 use std::sync::Arc;
 
@@ -19,6 +20,7 @@ pub use floodwall_model::{outermost, touching};
 pub use grounds::grounds;
 pub use guard::Guard;
 pub use terms::{Fate, Term, Verb, filtering, less, matches_at, step, terms, untouched};
+pub use turns::Turns;
 
 /// Evidence that arrived longer ago than this starts no rule.
 pub const FRESH_MS: i64 = 10_000;

@@ -20,8 +20,6 @@ use serde::{Deserialize, Serialize};
 
 /// A filter that has waited this long asks the leader to settle it.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
-/// The most orphans in one report, which is then about a megabyte. The others follow as those are settled.
-const ORPHANS_AT_ONCE: usize = 4096;
 
 /// In a storm an enforcer runs with a cold cache, where a tree costs a miss at each level.
 pub(crate) type ByTarget<T> = HashMap<IpNet, T, FixedState>;
@@ -135,7 +133,12 @@ impl Provisionals {
     }
 
     /// `version` is that of the committed set.
-    pub(crate) fn orphans(&self, version: u64, has_dropped: impl Fn(IpNet) -> bool) -> Vec<Orphan> {
+    pub(crate) fn orphans(
+        &self,
+        version: u64,
+        most: usize,
+        has_dropped: impl Fn(IpNet) -> bool,
+    ) -> Vec<Orphan> {
         let orphan = |(&target, awaiting): (&IpNet, &Awaiting)| Orphan {
             target,
             arrived_at: awaiting.arrived_at,
@@ -143,12 +146,7 @@ impl Provisionals {
             warrants: awaiting.warrants.iter().map(|(_, warrant)| warrant.clone()).collect(),
             has_dropped: has_dropped(target),
         };
-        self.by_target
-            .iter()
-            .filter(|(_, awaiting)| awaiting.is_orphan)
-            .take(ORPHANS_AT_ONCE)
-            .map(orphan)
-            .collect()
+        self.by_target.iter().filter(|(_, awaiting)| awaiting.is_orphan).take(most).map(orphan).collect()
     }
 
     /// Whether a filter is overdue, and no settlement has made it an orphan yet.

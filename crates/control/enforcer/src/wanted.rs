@@ -316,8 +316,8 @@ impl Wanted {
         self.provisional.by_target.len()
     }
 
-    pub(crate) fn orphans(&self, has_dropped: impl Fn(IpNet) -> bool) -> Vec<Orphan> {
-        self.provisional.orphans(self.version.unwrap_or(0), has_dropped)
+    pub(crate) fn orphans(&self, most: usize, has_dropped: impl Fn(IpNet) -> bool) -> Vec<Orphan> {
+        self.provisional.orphans(self.version.unwrap_or(0), most, has_dropped)
     }
 
     pub(crate) fn has_overdue_filters(&self, now: Instant) -> bool {

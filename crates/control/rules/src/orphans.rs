@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use floodwall_account::{DOUBTED_SECONDS, DUE_SECONDS};
 use floodwall_model::{Epoch, Instant, Time};
+use floodwall_policy::Turns;
 use floodwall_wire::drops::Drops;
 use floodwall_wire::edge::Orphan;
 use ipnet::IpNet;
@@ -33,6 +34,8 @@ const DISMISSALS_AT_ONCE: usize = 4096;
 pub(crate) struct Hearing {
     began: Instant,
     last: Instant,
+    /// How much longer it takes, since edges were taking turns when it was last presented.
+    turns: Duration,
     /// A replica has said that the flood may be going on unseen.
     pub(crate) is_unseen: bool,
     /// For orphans that have dropped nothing and something: a digest of the last whose rule was coming, and when that was heard.
@@ -43,7 +46,20 @@ pub(crate) struct Hearing {
 
 impl Hearing {
     pub(crate) fn is_open(&self, now: Instant) -> bool {
-        now - self.last < ADJOURNED
+        now - self.last < ADJOURNED + self.turns
+    }
+}
+
+/// Whether some edge may be keeping orphans back until its [turn](Turns). Such an edge lists its whole share each second.
+#[derive(Debug, Default)]
+pub(crate) struct HeldBack(Option<(Instant, Duration)>);
+
+impl HeldBack {
+    /// Returns how much longer it takes to hear every edge.
+    fn handle_list(&mut self, listed: usize, turns: Turns, now: Instant) -> Duration {
+        self.0 =
+            turns.wait(listed).map(|wait| (now, wait)).or(self.0).filter(|(at, _)| now - *at < ADJOURNED);
+        self.0.map_or(Duration::ZERO, |(_, wait)| wait)
     }
 }
 
@@ -51,7 +67,8 @@ impl Decider {
     /// Adopts the floods behind an edge's orphans where it can, and notes the others for dismissal.
     /// `drops` are from the same report.
     pub(crate) fn handle_orphans(&mut self, orphans: &[Orphan], drops: Option<&Drops>, context: Context<'_>) {
-        let ledger = context.ledger;
+        let (ledger, edges) = (context.ledger, self.edges.by_name.len());
+        let turns = self.held_back.handle_list(orphans.len(), Turns { edges }, context.instant);
         // A controller that knows less than the edge cannot tell what is allowed.
         for orphan in orphans.iter().filter(|it| !context.is_tentative && it.version <= ledger.version()) {
             let is_blind = drops
@@ -61,13 +78,14 @@ impl Decider {
             let hearing = self.hearings.entry(orphan.target).or_insert(Hearing {
                 began: now,
                 last: now,
+                turns,
                 is_unseen: false,
                 coming: [None; 2],
                 dismissal: None,
             });
-            hearing.last = now;
+            (hearing.last, hearing.turns) = (now, turns);
             let is_blind = is_blind || hearing.is_unseen;
-            let is_heard_out = now - hearing.began >= HEARING;
+            let is_heard_out = now - hearing.began >= HEARING + turns;
             let terms = orphan.version << 1 | u64::from(is_blind);
             let digest = orphan.warrants.iter().fold(terms, |seed, it| xxh3_64_with_seed(it, seed));
             let alike = usize::from(orphan.has_dropped);
