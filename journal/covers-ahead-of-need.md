@@ -67,4 +67,3 @@ Two ways to lighten the replicas were tried, in one or two runs each: no specime
 - **Other floods miss 900 ms at the slow router.** In most single pulses only the one that begins in the same moment is slow, with or without a pace. It is proved among the storm's first 1,500 hosts, and takes 590 ms in one site. The collectors' links carry ten times their usual bytes in that second, which is the likely cause. At the slow router it may also find 100 to 400 ms of routes ahead of it.
 - **A slow router removes covers late.** In the run of three pulses, the second one's covers were due to end just before the third began. The listings and the router's log together showed 6,720 victims that were stopped and then not, before their new covers came. The times fit ends that were still waiting their turn as the pulse began: 336 covers go in 1.3 s at that pace. A test of the queue confirms that ends go on until the pulse's first proof, and that none goes after it. Holding an end while its filter drops was not built, since a BGP edge learns of drops later than the proof comes. Those victims were stopped again within 3 s of the pulse's start.
 - **Every victim inside a cover is still proved,** since the cover may miss its protocol. Collectors could leave out of the signs what a cover matches.
-- **Each edge presents all of its orphans.** With 2,000 edges and stalled commits, that is 2,000 copies of each warrant a second.

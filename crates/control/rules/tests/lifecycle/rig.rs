@@ -359,7 +359,7 @@ impl Rig {
         self.lead();
     }
 
-    fn hear_edge(&mut self, edge: &str, report: &EdgeReport) {
+    pub(crate) fn hear_edge(&mut self, edge: &str, report: &EdgeReport) {
         let (edge, now) = (edge.into(), self.now.epoch());
         match &report.drops {
             Some(drops) => self.account().handle_drops(&edge, drops),
