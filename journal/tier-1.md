@@ -92,3 +92,21 @@ The largest load that is known to pass is the carrier's.
 ## The fourth run
 
 A replica now [counts beside its detector](counting-beside-detection.md), and [weighs copies more cheaply](many-routers.md). One machine cannot say whether that is enough, because 200 collectors and their routers fill it before a replica has a whole shard's load. So the question for the same 37 machines is how busy each of a replica's threads is at the whole load, by the scheduler's counts, and whether detection survives the site's return.
+
+It had seed 404. **It failed, and worse than the third.** A first start was void, because the routers were not ready at the second that had been set.
+
+| | fourth run |
+| --- | --- |
+| floods with a rule that the API confirmed, of 1,385 | none, though 135 had a filter at the polled edge |
+| the storm's victims, never stopped and late, of 20,000 | 2,840 and 6,003 |
+| false blocks, and windows that were answered | none |
+| a replica's own thread, its counting thread and its connections' (% of a core) | 40 to 70, 30 to 58, 25 to 45 |
+| the same threads' wait for a core (%) | 5 to 50 each |
+| cores of collectors, replicas, controllers and edges | 64, 46, 4.5, 17 |
+| what edges send (MB a second) | 681 |
+
+No thread of a replica was full any more, but its machine was, partly with the work of delaying packets. The collectors' machines were 95% busy in the surge. The collapse was the controllers': from the first pulse on, [the edges' orphans](orphans-in-turns.md) left them no time to commit, and they had no leader a minute after the load had ended.
+
+## The fifth run
+
+Edges now take turns with their orphans. The question is whether the controllers then hold, and what the nodes do when they are not short of cores. So each controller and replica has a machine to itself, and there are 36 for collectors and edges, which makes 61.
