@@ -14,7 +14,7 @@ A whole breakdown of a random window took 500 to 900 ms at the 99th percentile a
 
 These were not timed one by one.
 
-Moving the whole counting lane to a thread of its own was not tried. Readings join windows with the detector's sums, and the choice between copies serves both lanes.
+Readings join windows with the detector's sums, and the choice between copies serves both lanes. So the counting lane is only [lent to another thread](a-thread-for-counting.md).
 
 ## What stands in the way
 

@@ -237,7 +237,7 @@ fn main() {
             spent.on(kind, || {
                 for (from, message) in messages {
                     match message {
-                        Message::Alarm(alarm) => replica.handle_alarm(&from, &alarm, now),
+                        Message::Alarm(alarm) => replica.handle_alarm(&from, alarm, now),
                         Message::Delta(delta) => replica.handle_delta(&from, *delta, now),
                         _ => unreachable!(),
                     }

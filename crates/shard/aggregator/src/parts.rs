@@ -8,6 +8,7 @@ use std::time::Duration;
 use floodwall_alarm::Feed;
 use floodwall_model::Instant;
 use floodwall_wire::tally::{Loss, StreamKey, Tallies, Tally};
+use smallvec::SmallVec;
 
 use crate::streams::CollectorId;
 
@@ -65,11 +66,14 @@ impl Parts {
             let family = self.all.range((name, 0, 0)..=(name, CollectorId::MAX, StreamKey::MAX));
             let family = Vec::from_iter(family.take(MOST_PARTS));
             for &(id @ &(_, collector, stream), own) in &family {
-                let mut parts = vec![own];
+                let mut parts = SmallVec::<[_; 4]>::from_slice(&[own]);
                 for (_, other) in family.iter().filter(|(other, _)| *other != id) {
                     let is_rival =
                         |it: &&Part| it.feed.zip(other.feed).is_some_and(|(it, other)| are_rivals(it, other));
                     parts.extend((!parts.iter().any(is_rival)).then_some(*other));
+                }
+                if parts.len() == 1 {
+                    continue;
                 }
                 // A slice bears on each part's next two.
                 let due =

@@ -83,6 +83,11 @@ impl<Q> Turns<Q> {
         }
     }
 
+    /// Of a core, as last measured.
+    pub(crate) fn part(&self) -> f64 {
+        self.parts[0]
+    }
+
     pub(crate) fn is_rationed(&self, now: Instant) -> bool {
         self.rationed_at.is_some_and(|at| now - at < RATIONED.1)
     }

@@ -19,6 +19,9 @@ impl Receivers {
     /// address that stop, nothing shows which a successor is. A copy that lacked some of its records does not stand for it.
     pub(super) fn has_moved(&self, feed: Feed) -> bool {
         let own = &self.all[feed];
+        if !self.peers(feed).any(|(_, it)| it.has_outlasted(own)) {
+            return false;
+        }
         let is_only_heir =
             |heir| self.all.family(feed).all(|(kin, _)| kin == feed || self.successor(kin) != Some(heir));
         self.rivals(feed)

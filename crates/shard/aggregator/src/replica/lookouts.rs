@@ -23,7 +23,7 @@ impl Replica {
 
     /// Tells every lane which sources are copies.
     pub(super) fn share_relations(&mut self) {
-        self.has_new_relations = false;
+        self.intake.has_new_relations = false;
         let lookouts = self.lookouts.iter_mut().map(|(_, detector)| detector);
         lookouts.chain([&mut self.detector]).for_each(|it| it.set_relations(self.arbiter.relations()));
     }

@@ -166,7 +166,7 @@ impl Replica {
         let is_lost = move |start: &Epoch| {
             let (last, plan) = (start + 59, self.plans.at(start + 59));
             let is_closed = |id: &_| self.streams.why_unclosed(*id, last, now.instant) == Unclosed::Lost;
-            now.instant - self.resent_at >= RESENDS_OVER
+            now.instant - self.intake.resent_at >= RESENDS_OVER
                 && (plan.from <= last && self.shard < plan.shards)
                 && !self.siblings.any_remembers(last)
                 && self.windows.has_room_for(last, now)

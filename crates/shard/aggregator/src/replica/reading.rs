@@ -66,12 +66,14 @@ impl Replica {
         self.detector.handle_ruled_for_totals(targets);
     }
 
-    pub(super) fn handle_attributions(
-        &mut self,
-        collector: CollectorId,
-        attributions: Vec<Attribution>,
-        now: Now,
-    ) {
+    /// Takes those of the deltas that have just been counted.
+    pub(super) fn take_attributions(&mut self, now: Now) {
+        for (collector, attributions) in std::mem::take(&mut self.intake.attributions) {
+            self.handle_attributions(collector, attributions, now);
+        }
+    }
+
+    fn handle_attributions(&mut self, collector: CollectorId, attributions: Vec<Attribution>, now: Now) {
         if attributions.len() < MANY_ATTRIBUTIONS {
             return self.attribute(collector, attributions, now);
         }

@@ -56,7 +56,7 @@ impl Replica {
                 && self.collectors[&self.plans.at(**epoch).version]
                     .iter()
                     .filter(|id| !staying.contains(id))
-                    .any(|id| window.contributions.keys().any(|(fed_by, _)| fed_by == id))
+                    .any(|id| !window.contributions.of(*id).is_empty())
         };
         let has_retired = self.collectors.values().any(|earlier| earlier != staying);
         let windows = self.windows.ledgers.iter().take_while(move |_| has_retired);
@@ -94,8 +94,8 @@ impl Replica {
         }
         let changes = self.windows.ledgers.range(start..start + 60).map(|(_, window)| window.changed_at);
         let changed_at = changes.max();
-        let is_moving =
-            now.instant - self.resent_at.max(changed_at.unwrap_or(self.resent_at)) < LONGEST_STANDSTILL;
+        let is_moving = now.instant - self.intake.resent_at.max(changed_at.unwrap_or(self.intake.resent_at))
+            < LONGEST_STANDSTILL;
         let may_connect = now.instant - self.started.instant < CONNECTS_WITHIN
             && self.collectors_of(start).any(|id| !self.streams.is_current(id, now.instant));
         // A long replay's minutes are saved one after another, so that they need not all be in memory at once.
@@ -105,7 +105,7 @@ impl Replica {
                     .collectors_of(start)
                     .all(|id| !(start..start + 60).any(|it| self.lacks_deltas(id, it, now)))
         };
-        let is_ending = now.instant - self.resent_at < PARCELS_WAIT && !is_whole();
+        let is_ending = now.instant - self.intake.resent_at < PARCELS_WAIT && !is_whole();
         may_connect || is_ending || (is_moving && self.can_mend(start, now).next().is_some())
     }
 

@@ -127,7 +127,7 @@ impl Replica {
         self.parts.tidy(now.instant);
         self.tidy_readings(now);
         self.drafted = self.drafted.split_off(&self.windows.horizon());
-        for ((minute, collector), (read_at, deltas)) in std::mem::take(&mut self.late) {
+        for ((minute, collector), (read_at, deltas)) in std::mem::take(&mut self.intake.late) {
             let (collector, is_past_keeping) =
                 (self.streams.name(collector).clone(), is_past_keeping(minute + 59, now));
             self.outputs.push_back(Output::Late(Late {

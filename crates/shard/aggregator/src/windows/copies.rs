@@ -84,7 +84,7 @@ impl Windows {
         for StreamCopy { collector, incarnation, included, contribution } in copy.streams {
             let stream = (streams.id(&collector), incarnation);
             theirs.total += contribution.merged;
-            theirs.contributions.insert(stream, contribution);
+            *theirs.contributions.open(stream) = contribution;
             copied.deltas.insert(stream, included);
         }
         (theirs.counts, theirs.copied, theirs.revised) = (Counts::copied(sum), Some(copied), copy.revised);
@@ -95,7 +95,7 @@ impl Windows {
         for delivered in own.counts.waiting() {
             theirs.add(delivered, false, now.instant);
         }
-        for (stream, contribution) in &own.contributions {
+        for (stream, contribution) in own.contributions.iter() {
             if let Some((sequence, close)) = contribution.close.clone() {
                 theirs.add_close(*stream, sequence, close, now.instant);
             }
@@ -107,7 +107,7 @@ impl Windows {
             _ if copy.complete || has_restarted => true,
             // A window that has been copied takes no more parcels, so one that has all of the copy's counts takes only its closes.
             _ if lacks_nothing_of(own, &theirs) => {
-                for (stream, contribution) in &theirs.contributions {
+                for (stream, contribution) in theirs.contributions.iter() {
                     if let Some((sequence, close)) = contribution.close.clone() {
                         own.add_close(*stream, sequence, close, now.instant);
                     }
@@ -142,5 +142,5 @@ fn lacks_nothing_of(copy: &Window, own: &Window) -> bool {
             .get(stream)
             .map_or(Count::ZERO, |held| held.merged + held.of_links + held.left_out)
     };
-    own.contributions.keys().all(|stream| had(own, stream).within(had(copy, stream)))
+    own.contributions.iter().all(|(stream, _)| had(own, stream).within(had(copy, stream)))
 }

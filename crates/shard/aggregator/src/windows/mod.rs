@@ -225,7 +225,7 @@ impl Windows {
     ) -> Option<&mut Contribution> {
         let window = self.open(epoch, now).filter(|window| window.copied.is_none())?;
         window.touch(now.instant);
-        Some(window.contributions.entry(stream).or_default())
+        Some(window.contributions.open(stream))
     }
 
     pub(crate) fn snapshot(&mut self, epoch: Epoch) -> Snapshot {

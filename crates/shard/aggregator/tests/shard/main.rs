@@ -12,4 +12,5 @@ mod keeping;
 mod minutes;
 mod overload;
 mod routing;
+mod rush;
 mod windows;
