@@ -41,6 +41,17 @@ These are single runs on 14 cores of a machine whose other 18 were compiling, wi
 
 **None of them passes,** and the largest load that passes on those cores is not known to have risen. With `--scale 0.035 --routers 1200 --collectors 12 --seconds 80`, the earlier code passed, with its longest block at 762 ms. A rush after any 2 ms of work failed that with 1,074 ms and no complete window, as its collectors ran short of time. Two threads that wait for each other cost more than one that keeps up. So a rush now needs a backlog of 50 ms and a thousand feeds, which no smaller preset has.
 
+On a whole tier-1 of 37 machines, a build with the rush and the cheaper weighing had these parts of a core on the two replicas of one machine, from 20 s on. That run failed too, with its controllers overloaded, and no window was answered.
+
+| thread | ran | waited for a core |
+| --- | --- | --- |
+| detecting | 36 to 64% | 4 to 30% |
+| counting | 31 to 58% | 16 to 53% |
+
+Together they took about one whole core. Adding windows up took about another, on other threads.
+
+A simulated run never has a rush, since work takes no time there. With one forced on for six seconds in seven, and batches of eight, 100 seeds passed, as did 102 of 103 of the aggregator's tests on windows, evidence and copies. In the other, all three replicas showed one edition of a window and never revised it, but not the one that the test expects. That is a race between resends and a sibling's copy: with no rush, a cut that is 100 ms longer gives the same.
+
 ## Wrong guesses
 
 - That `top -H` showed the main thread at 99.9%. It gives the whole process's time on that line. The kernel's `schedstat` said 39 to 48% in the same seconds.
@@ -50,7 +61,5 @@ These are single runs on 14 cores of a machine whose other 18 were compiling, wi
 ## What stands in the way
 
 The second thread is idle during ticks, which are mostly readings in a storm. Counting that needs more than a core still delays detection, after 250 ms.
-
-A simulated run never has a rush, since work takes no time there.
 
 Why replicas on empty disks did not serve within a minute at a tier-1 has not been traced. By the code, such a replica must first copy every window that still changes, which is over a minute of them, from siblings that lag.
