@@ -144,7 +144,7 @@ impl Receivers {
 
     /// How a feed stands to each of its peers. Detection may not hold one back for a lag that nothing has confirmed.
     pub(super) fn relations(&self, feed: Feed) -> impl Iterator<Item = (Feed, Relation)> {
-        let known = self.peers(feed).map(move |(other, peer)| match self.likeness(feed, other) {
+        self.peers(feed).map(move |(other, peer)| match self.likeness(feed, other) {
             _ if self.had_parted(feed, other, LATEST) => {
                 let last_word = |it: &Receiver| it.has_left_group.keys().next_back().copied();
                 (other, Relation::Distinct { since: last_word(&self.all[feed]).max(last_word(peer)) })
@@ -156,9 +156,14 @@ impl Receivers {
                 (other, Relation::Rival { behind_ms: 0 })
             }
             _ => (other, Relation::Rival { behind_ms: self.all[feed].lag_behind(peer).max(0) }),
-        });
-        let strangers = self.elders(feed).filter(move |elder| self.peers(feed).all(|(it, _)| it != *elder));
-        known.chain(strangers.map(|elder| (elder, Relation::Newcomer)))
+        })
+    }
+
+    /// A feed's elders, but for those that it is compared with already.
+    pub(super) fn strange_elders(&self, feed: Feed) -> impl Iterator<Item = Feed> {
+        let peers = self.newcomers.get(&feed).into_iter().flat_map(|_| self.peers(feed));
+        let peers = Vec::from_iter(peers.map(|(other, _)| other));
+        self.elders(feed).filter(move |elder| !peers.contains(elder))
     }
 
     /// The pairs that were alike until lately, and are no longer compared.

@@ -72,7 +72,6 @@ impl Arbiter {
                 .insert(widen(clues.sent, GUARD_MS / 2));
             let has_totalled = |(other, relation)| match relation {
                 Relation::Distinct { .. } => false,
-                Relation::Newcomer => true,
                 // Before a feed was shared, all of it was totalled.
                 Relation::Rival { behind_ms } => self.spares.feeds.get(&other).is_none_or(|theirs: &Sent| {
                     theirs
@@ -80,10 +79,9 @@ impl Arbiter {
                         .overlaps(&widen(clues.sent.cover(clues.sent.earlier_by(behind_ms)), GUARD_MS / 2))
                 }),
             };
-            let doubling =
-                if is_spare { None } else { self.receivers.relations(feed).find(|it| has_totalled(*it)) };
-            is_doubled |= doubling.is_some();
-            copies += usize::from(matches!(doubling, Some((_, Relation::Rival { .. }))));
+            let is_copy = !is_spare && self.receivers.relations(feed).any(has_totalled);
+            is_doubled |= is_copy || (!is_spare && self.receivers.strange_elders(feed).next().is_some());
+            copies += usize::from(is_copy);
             spares += usize::from(is_spare);
         }
         match is_doubled {

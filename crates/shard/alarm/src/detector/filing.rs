@@ -23,7 +23,7 @@ const SHELVES: usize = 128;
 const KEPT_MS: i64 = 5000;
 
 /// What a piece's alarm says of it.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(super) struct Terms {
     /// The version of the rule set by which it is marked.
     pub(super) marked_by: u64,
@@ -48,19 +48,12 @@ pub(super) struct Arrival {
 }
 
 impl Arrival {
-    pub(super) fn new(piece: Piece, to: IpNet, is_backfill: bool) -> Self {
-        Self {
-            piece,
-            is_backfill,
-            terms: Terms::default(),
-            length: to.prefix_len(),
-            place: 0,
-            is_logged: true,
-        }
+    pub(super) fn new(piece: Piece, to: IpNet, is_backfill: bool, terms: Terms) -> Self {
+        Self { piece, is_backfill, terms, length: to.prefix_len(), place: 0, is_logged: true }
     }
 
     fn is_total(&self) -> bool {
-        self.piece.source == Piece::TOTAL
+        self.piece.is_total()
     }
 
     /// Whether it may be of the seconds after an excerpt. A stale alarm does not mark those as lacking, so it must be logged.

@@ -13,11 +13,12 @@ use itertools::Itertools;
 use prefetch_index::prefetch_index;
 use rangemap::RangeSet;
 
-use super::copies::{Copies, Fate};
+use super::copies::Copies;
 use super::outline::{Outline, STRIDE};
 use super::series::{Age, Amount, Grade, Piece, Series, Share, Slice, extent, second_of, slices_of};
 use super::shortfall::Refused;
 use super::thin::{self, Thin};
+use super::weighing::Fate;
 pub(super) use crate::HORIZON;
 use crate::combiner::Combiner;
 use crate::scale::Scale;
@@ -26,7 +27,7 @@ use crate::{SECOND, bits_of};
 /// A piece stays recent for this many foldings.
 const RECENT_FOLDS: usize = 3;
 /// With fewer recent pieces than this, an outline is not worth its memory.
-const OUTLINED: usize = 8 * STRIDE;
+pub(super) const OUTLINED: usize = 8 * STRIDE;
 /// The past is kept by this many slices at first, so that a late router's half of a burst still meets the other.
 pub(super) const TENTH: Slice = SECOND / 10;
 /// That is for this long, and every so many foldings the rest is added up by the second.

@@ -6,6 +6,7 @@ use floodwall_model::chance::Samples;
 use floodwall_model::{FURTHEST_AHEAD_MS, Level, Plan, Time};
 use floodwall_wire::alarm::{Alarm, OF_CUSTOMER, Run, SLICE_MS, Signs, Sum, Tag, Total};
 
+use super::feeds::FeedId;
 use super::filing::{Arrival, Terms};
 use super::log::HORIZON;
 use super::marks::for_each_batch;
@@ -41,7 +42,8 @@ impl Detector {
         self.add_spare_signs(collector, alarm);
         let is_doubled = self.spares.is_doubled(collector, alarm.read_at);
         let (read, mut pieces) = (self.slice(alarm.read_at), std::mem::take(&mut self.pieces));
-        let earlier = pieces.len();
+        let marked_by = alarm.looks.as_ref().map_or(0, |looks| looks.rules_version);
+        let terms = Terms { marked_by, is_stale: self.is_skipping, is_spare: false, is_doubled };
         for run in &alarm.runs {
             let ages = run.sums.v4.iter().map(|sum| sum.age).chain(run.sums.v6.iter().map(|sum| sum.age));
             let arrived = read - Slice::from(ages.min().unwrap_or(i16::MAX));
@@ -50,9 +52,10 @@ impl Detector {
                 self.sifted_at = self.sifted_at.max(self.time(arrived).min(self.now));
             }
             let (feed, is_spare) = (Feed::new(run.source, collector), alarm.spare.contains(&run.source));
-            let (had, first) = (self.tree.copies.note(feed, is_spare, sent), pieces.len());
-            self.add_sums((collector, run, read), &run.sums.v4, &mut pieces);
-            self.add_sums((collector, run, read), &run.sums.v6, &mut pieces);
+            let ((feed, had), first) = (self.tree.copies.note(feed, is_spare, sent), pieces.len());
+            let terms = Terms { is_spare, ..terms };
+            self.add_sums((collector, feed, run, read), terms, &run.sums.v4, &mut pieces);
+            self.add_sums((collector, feed, run, read), terms, &run.sums.v6, &mut pieces);
             self.admission.backfilled += if run.is_backfill { pieces.len() - first } else { 0 };
             if let Some(had) = had {
                 let is_new = |piece: &Piece| {
@@ -65,12 +68,7 @@ impl Detector {
             }
         }
         let totals = alarm.totals.iter().filter(|total| !self.leaves(total.target));
-        pieces.extend(totals.filter_map(|total| self.total((collector, read), total)));
-        let marked_by = alarm.looks.as_ref().map_or(0, |looks| looks.rules_version);
-        for arrival in &mut pieces[earlier..] {
-            let is_spare = alarm.spare.contains(&arrival.piece.source);
-            arrival.terms = Terms { marked_by, is_stale: self.is_skipping, is_spare, is_doubled };
-        }
+        pieces.extend(totals.filter_map(|total| self.total((collector, read), terms, total)));
         self.pieces = pieces;
         alarm.looks.iter().for_each(|looks| self.unfiled.add(collector, read, looks));
         if self.pieces.len() >= FILED_TOGETHER {
@@ -150,12 +148,12 @@ impl Detector {
 
     fn add_sums<A: Copy + Into<IpAddr>>(
         &self,
-        (collector, run, read): (CollectorId, &Run, Slice),
+        (collector, feed, run, read): (CollectorId, FeedId, &Run, Slice),
+        terms: Terms,
         sums: &[Sum<A>],
         pieces: &mut Vec<Arrival>,
     ) {
-        let (present, rate, source, delay) =
-            (self.slice(self.now), f64::from(run.rate), run.source, run.delay);
+        let (present, rate, delay) = (self.slice(self.now), f64::from(run.rate), run.delay);
         let slack = run.slack.map(|slices| slices.min(HORIZON as u16));
         let (is_in_haste, mut last_row) = (self.is_in_haste(), None);
         for Sum { host, tag, age, lag, length, packets, bytes } in sums.iter().copied() {
@@ -180,12 +178,12 @@ impl Detector {
             share.caution = [0, 1].map(|side| slack[side].min(run.caution[side].into()) as u8);
             share.thin = Thin::of_packets(run.thin);
             let lag = lag.saturating_sub(later as i16);
-            let piece = Piece { share, host: host.into(), collector, source, lag, delay };
-            pieces.push(Arrival::new(piece, piece.host.into(), is_backfill));
+            let piece = Piece { share, host: host.into(), collector, feed, lag, delay };
+            pieces.push(Arrival::new(piece, piece.host.into(), is_backfill, terms));
         }
     }
 
-    fn total(&self, (collector, read): (CollectorId, Slice), total: &Total) -> Option<Arrival> {
+    fn total(&self, (collector, read): (CollectorId, Slice), terms: Terms, total: &Total) -> Option<Arrival> {
         let Total { target, tag, lag, length, packets, bytes, sampling } = *total;
         let amount = Amount(sampling.samples(packets, bytes));
         let grade = if tag.is_doubted() {
@@ -195,7 +193,7 @@ impl Detector {
         };
         let (last, kind) = (read - Slice::from(lag), (tag.doubted(), grade));
         let share = self.share(self.slice(self.now), (last, length), kind, amount)?;
-        let piece = Piece { share, host: target.addr(), collector, source: Piece::TOTAL, lag, delay: 0 };
-        Some(Arrival::new(piece, target, false))
+        let piece = Piece { share, host: target.addr(), collector, feed: Piece::TOTAL, lag, delay: 0 };
+        Some(Arrival::new(piece, target, false, terms))
     }
 }

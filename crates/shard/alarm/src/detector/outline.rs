@@ -5,10 +5,8 @@
 
 use std::collections::VecDeque;
 
-use foldhash::HashMap;
-
-use super::copies::{Feed, feed_of, worth};
 use super::series::{Piece, Slice};
+use super::weighing::Weights;
 
 /// A reading starts at a multiple of this many pieces.
 pub(super) const STRIDE: usize = 64;
@@ -21,13 +19,6 @@ pub(super) struct Outline {
     strides: Vec<(usize, Option<Slice>)>,
     weighed: usize,
     weights: Weights,
-}
-
-/// How many pieces each feed has, and their worth.
-pub(super) type Weights = HashMap<Feed, (usize, f64)>;
-
-fn is_sum(piece: &&Piece) -> bool {
-    piece.source != Piece::TOTAL
 }
 
 /// Between calls, pieces may only have been added at the end.
@@ -43,20 +34,13 @@ impl Outline {
     }
 
     pub(super) fn weights(&mut self, pieces: &VecDeque<Piece>) -> &Weights {
-        for piece in pieces.range(std::mem::replace(&mut self.weighed, pieces.len())..).filter(is_sum) {
-            let (count, sum) = self.weights.entry(feed_of(piece)).or_default();
-            (*count, *sum) = (*count + 1, *sum + worth(piece));
-        }
+        self.weights.add(pieces.range(std::mem::replace(&mut self.weighed, pieces.len())..));
         &self.weights
     }
 
     /// The first `count` pieces are about to go.
     pub(super) fn forget(&mut self, pieces: &VecDeque<Piece>, count: usize) {
-        for piece in pieces.range(..count.min(self.weighed)).filter(is_sum) {
-            let weight = self.weights.entry(feed_of(piece));
-            weight.and_modify(|(count, sum)| (*count, *sum) = (*count - 1, *sum - worth(piece)));
-        }
-        self.weights.retain(|_, (count, _)| *count > 0);
+        self.weights.remove(pieces.range(..count.min(self.weighed)));
         self.strides.retain(|(end, _)| *end > count);
         let ends = self.strides.iter_mut().map(|(end, _)| end);
         ends.chain([&mut self.timed.0, &mut self.weighed]).for_each(|end| *end = end.saturating_sub(count));
@@ -67,6 +51,7 @@ impl Outline {
 mod tests {
     use floodwall_wire::alarm::Tag;
 
+    use super::super::feeds::FeedId;
     use super::super::series::{Age, Share};
     use super::*;
 
@@ -79,14 +64,15 @@ mod tests {
                 let (first, kind) = (slice - random.i32(0..10), (Tag(0), Default::default()));
                 let share = Share::new(first..first + 1, kind, Age::Recent, Default::default());
                 let (share, host) = (Share { sums: [random.u16(..).into(); 2], ..share }, [0; 4].into());
-                let (collector, source) = (random.u16(..2), random.u64(..400));
-                pieces.push_back(Piece { share, host, collector, source, lag: 0, delay: 0 });
+                let (collector, feed) = (0, FeedId(random.u32(..800)));
+                pieces.push_back(Piece { share, host, collector, feed, lag: 0, delay: 0 });
             }
             if random.u8(..10) == 0 {
                 let from = slice - random.i32(0..50);
                 let start = outline.start(&pieces, from);
                 assert!(pieces.range(..start).all(|piece| piece.share.last < from));
-                assert_eq!(outline.weights(&pieces), Outline::default().weights(&pieces));
+                let each = |it: &Weights| Vec::from_iter((0..800).map(|id| it.of(FeedId(id))));
+                assert_eq!(each(outline.weights(&pieces)), each(Outline::default().weights(&pieces)));
                 skipped += start;
             }
             if slice % 80 == 0 {

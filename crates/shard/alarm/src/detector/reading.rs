@@ -223,14 +223,15 @@ impl Detector {
             self.slices_of(epochs.start).start..self.slices_of(epochs.end).start,
             foldhash::HashMap::<_, Amount>::default(),
         );
-        let recent = |&Piece { ref share, collector, source, .. }: &Piece| {
+        let recent = |&Piece { ref share, collector, feed, .. }: &Piece| {
             if classes.contains(share.tag.class()) {
-                *sums.entry((collector, Some(source).filter(|it| *it != Piece::TOTAL))).or_default() +=
-                    share.within(&span);
+                *sums.entry((collector, feed)).or_default() += share.within(&span);
             }
         };
         self.tree.own((target, row, Test::Chosen), span.clone(), recent, |_, _| {});
-        volumes(sums.into_iter().sorted_unstable_by_key(|(key, _)| *key))
+        let source = |feed| (feed != Piece::TOTAL).then(|| self.tree.copies.feed(feed).source());
+        let sums = sums.into_iter().map(|((collector, feed), sum)| ((collector, source(feed)), sum));
+        volumes(sums.sorted_unstable_by_key(|(key, _)| *key))
     }
 
     /// A crossing that only holds a rule, if its target is over its limit right now and is not judged here. That is so for a

@@ -115,7 +115,7 @@ impl Detector {
         let log = &self.tree.nodes[&case.target].log;
         let ending_at = |end: Slice| {
             let second = end - SECOND..end;
-            let totals = log.recent_in(second.clone()).filter(|piece| piece.source == Piece::TOTAL);
+            let totals = log.recent_in(second.clone()).filter(|piece| piece.is_total());
             let traffic = by_class(totals.map(|piece| &piece.share), &second);
             Crossing { span_end: self.time(end), traffic, ..crossing.clone() }
         };

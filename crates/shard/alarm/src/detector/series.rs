@@ -7,10 +7,10 @@ use std::ops::{Add, AddAssign, Mul, Range, Sub};
 use floodwall_model::chance::{FULL_PACKET_BYTES, Samples};
 use floodwall_model::{Limit, Volume};
 use floodwall_wire::alarm::Tag;
-use floodwall_wire::dual::Source;
 use foldhash::fast::FixedState;
 use ipnet::IpNet;
 
+use super::feeds::FeedId;
 use super::thin::Thin;
 use super::{CollectorId, meter};
 use crate::SECOND;
@@ -403,7 +403,7 @@ pub(super) struct Piece {
     pub(super) share: Share,
     pub(super) host: IpAddr,
     pub(super) collector: CollectorId,
-    pub(super) source: Source,
+    pub(super) feed: FeedId,
     /// The slices from its last to its arrival at the collector.
     pub(super) lag: i16,
     /// The slices from its sending to that arrival.
@@ -411,13 +411,18 @@ pub(super) struct Piece {
 }
 
 impl Piece {
-    /// The source of a total, which is of all routers and of all the hosts of its log's prefix.
-    pub(super) const TOTAL: Source = Source::MAX;
+    /// The feed of a total, which is of all routers and of all the hosts of its log's prefix.
+    pub(super) const TOTAL: FeedId = FeedId(u32::MAX);
+
+    #[inline]
+    pub(super) fn is_total(&self) -> bool {
+        self.feed == Self::TOTAL
+    }
 
     /// What it went to, given the prefix of its log.
     #[inline]
     pub(super) fn to(&self, log: IpNet) -> IpNet {
-        if self.source == Self::TOTAL { log } else { self.host.into() }
+        if self.is_total() { log } else { self.host.into() }
     }
 
     pub(super) fn arrived(&self) -> Slice {

@@ -10,7 +10,8 @@ use floodwall_model::{Epoch, Time};
 use foldhash::HashMap;
 use ipnet::IpNet;
 
-use super::copies::{Copies, Feed, feed_of};
+use super::copies::Copies;
+use super::feeds::FeedId;
 use super::log::Log;
 use super::series::{Piece, Slice};
 use super::{CollectorId, Detector};
@@ -56,23 +57,23 @@ impl Copies {
     ) -> Vec<Range<Slice>> {
         others.sort_by_key(|piece| piece.share.last);
         let Some(latest) = others.last().map(|piece| piece.share.last + APART) else { return Vec::new() };
-        let mut counted = HashMap::<(Feed, Slice), f64>::default();
+        let mut counted = HashMap::<(FeedId, Slice), f64>::default();
         counted.reserve(others.len());
-        for piece in counting.filter(|piece| piece.share.last <= latest && self.is_shared(feed_of(piece))) {
-            *counted.entry((feed_of(piece), piece.share.last)).or_default() += f64::from(piece.share.sums[0]);
+        for piece in counting.filter(|piece| piece.share.last <= latest && self.is_shared(piece.feed)) {
+            *counted.entry((piece.feed, piece.share.last)).or_default() += f64::from(piece.share.sums[0]);
         }
         // A spare copy that goes on counting after its own pieces are refused lacks too few to show by their times.
         let is_beyond_spare = |piece: &Piece| {
             log.refused.0.as_ref().is_some_and(|run| run.contains(&piece.share.last))
-                && !self.is_spare(feed_of(piece))
+                && !self.is_spare(piece.feed)
         };
         others.retain(|piece| {
             let (last, packets) = (piece.share.last, f64::from(piece.share.sums[0]));
             let mut left = packets;
-            for (rival, _) in self.rivals(feed_of(piece)) {
+            for (rival, _) in self.rivals(piece.feed) {
                 for slice in last - APART..=last + APART {
                     if left > 0.0
-                        && let Some(there) = counted.get_mut(&(rival, slice))
+                        && let Some(there) = counted.get_mut(&(*rival, slice))
                     {
                         (left, *there) = ((left - *there).max(0.0), (*there - left).max(0.0));
                     }

@@ -180,7 +180,7 @@ fn different_records_from_one_address_add_up_once_that_is_known() {
     let [one, other] = [0, 1].map(|collector| floodwall_alarm::Feed::new(0, collector));
     let distinct =
         [(one, other), (other, one)].map(|pair| (pair, floodwall_alarm::Relation::Distinct { since: None }));
-    shard.detector.set_relations(distinct.into());
+    shard.detector.set_relations(floodwall_alarm::Relations { pairs: distinct.into(), ..Default::default() });
     (0..2).for_each(|collector| copy(&mut shard, collector, 85, 0..3000, 0));
     assert_eq!(targets(&shard.play()), ["10.1.2.3/32"]);
 }

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use floodwall_model::{Class, ClassSet, Volume};
-use floodwall_wire::dual::Source;
 use itertools::Itertools;
 
 use super::Traffic;
 use crate::SECOND;
 use crate::detector::CollectorId;
+use crate::detector::feeds::FeedId;
 use crate::detector::holes::Holes;
 use crate::detector::series::{Condensed, Piece, Share, Slice};
 
@@ -52,10 +52,10 @@ impl History {
         let resumed = |piece: &Piece| self.resumed[usize::from(piece.collector)];
         let since_break = pieces.iter().filter(|it| it.share.last >= resumed(it) && resumed(it) > from(it));
         let heard =
-            since_break.map(|it| ((it.collector, it.source), it.share.first())).into_grouping_map().min();
+            since_break.map(|it| ((it.collector, it.feed), it.share.first())).into_grouping_map().min();
         let mut known = Condensed::default();
         for piece in pieces {
-            let heard = heard.get(&(piece.collector, piece.source)).copied();
+            let heard = heard.get(&(piece.collector, piece.feed)).copied();
             let from =
                 if self.totalled.0.contains(piece.share.tag.class()) { self.totalled.1 } else { from(piece) };
             let close_up =
@@ -87,7 +87,7 @@ struct SteadyLags {
     /// Each with the first of its run, in steps.
     steady: BTreeMap<Slice, Slice>,
     /// Each router's least in each run.
-    least_in_run: BTreeMap<(CollectorId, Source, Slice), Slice>,
+    least_in_run: BTreeMap<(CollectorId, FeedId, Slice), Slice>,
     /// The least that it gives for any of the pieces.
     least: Slice,
 }
@@ -119,7 +119,7 @@ impl SteadyLags {
         let mut least_in_run = BTreeMap::new();
         for (piece, step) in seen().map(|piece| (piece, Self::step(piece))) {
             if let Some(run) = steady.get(&step) {
-                let least = least_in_run.entry((piece.collector, piece.source, *run)).or_insert(step);
+                let least = least_in_run.entry((piece.collector, piece.feed, *run)).or_insert(step);
                 *least = step.min(*least);
             }
         }
@@ -128,8 +128,7 @@ impl SteadyLags {
 
     /// The least lag of records like a piece if that is steady, and otherwise none.
     fn like(&self, piece: &Piece) -> Slice {
-        let least =
-            |run: &Slice| *self.least_in_run.get(&(piece.collector, piece.source, *run)).unwrap_or(run);
+        let least = |run: &Slice| *self.least_in_run.get(&(piece.collector, piece.feed, *run)).unwrap_or(run);
         self.steady.get(&Self::step(piece)).map_or(0, |run| least(run) * Self::STEP)
     }
 }

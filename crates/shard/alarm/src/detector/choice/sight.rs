@@ -97,7 +97,7 @@ impl Sight {
         pieces: impl Iterator<Item = &'a Piece>,
         span: &Range<Slice>,
     ) -> Range<Slice> {
-        let lags = pieces.map(|it| ((it.collector, it.source), it.lag.max(0))).into_grouping_map().min();
+        let lags = pieces.map(|it| ((it.collector, it.feed), it.lag.max(0))).into_grouping_map().min();
         let ends = lags
             .into_iter()
             .map(|((collector, _), lag)| self.heard[usize::from(collector)].read as Slice - Slice::from(lag));
@@ -116,7 +116,7 @@ impl Sight {
         // The load by how long its like takes to arrive, before the flood and in it. Then the load by its age.
         let (mut delays, mut ages) = (vec![[0.0; 2]; slowest + SECOND as usize], vec![0.0; longest_pause]);
         // A total is late because its collector has held it, which says nothing of any router.
-        for piece in pieces.iter().filter(|piece| piece.source != Piece::TOTAL) {
+        for piece in pieces.iter().filter(|piece| !piece.is_total()) {
             let (load, lag) = (piece.share.amount().load(units), piece.lag.max(0) as usize);
             if lag < slowest {
                 delays[lag + held(piece) as usize][usize::from(piece.arrived() >= onset)] += load;
