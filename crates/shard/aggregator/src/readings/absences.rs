@@ -1,6 +1,5 @@
 //! Who has not been heard in a second, whatever the target.
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::ops::Range;
 
@@ -9,6 +8,7 @@ use floodwall_model::Epoch;
 use floodwall_wire::gap::{Gap, Reason};
 use floodwall_wire::query::Status;
 use floodwall_wire::reading::{Sender, collector_mark, exporter_mark};
+use foldhash::HashMap;
 
 use super::Sources;
 use crate::streams::{CollectorId, Unclosed};
@@ -49,9 +49,12 @@ impl Absence {
     }
 }
 
-/// The latest run of seconds in which each sender has been missing.
 #[derive(Default)]
-pub(super) struct Absences(BTreeMap<Sender, Range<Epoch>>);
+pub(super) struct Absences {
+    /// The latest run of seconds in which each sender has been missing.
+    runs: HashMap<Sender, Range<Epoch>>,
+    tidied_in: Epoch,
+}
 
 impl Absences {
     /// Those of a second, but for the senders that have been missing for ten minutes.
@@ -71,7 +74,9 @@ impl Absences {
                 });
             }
         }
-        self.0.retain(|_, run| (sources.epoch - run.end).abs() < DOUBTED_SECONDS);
+        if std::mem::replace(&mut self.tidied_in, sources.epoch) != sources.epoch {
+            self.runs.retain(|_, run| (sources.epoch - run.end).abs() < DOUBTED_SECONDS);
+        }
         all.retain(|it| {
             matches!(it.kind, Kind::Awaited | Kind::CutOff)
                 || it.is_counted
@@ -82,7 +87,7 @@ impl Absences {
     }
 
     fn is_recent(&mut self, sender: Sender, epoch: Epoch) -> bool {
-        let run = self.0.entry(sender).or_insert(epoch..epoch);
+        let run = self.runs.entry(sender).or_insert(epoch..epoch);
         *run =
             if epoch > run.end + SHORT_BREAK { epoch..epoch + 1 } else { run.start..run.end.max(epoch + 1) };
         epoch - run.start < DOUBTED_SECONDS

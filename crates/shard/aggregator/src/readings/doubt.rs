@@ -83,6 +83,9 @@ pub(super) fn weigh<'a>(
             None => of_collectors = of_collectors.max(part),
         }
         causes.extend((causes.len() < MOST_NAMED).then_some(place));
+        if is_hidden && causes.len() == MOST_NAMED {
+            break;
+        }
     }
     let largest_share = carriers.map_or(1.0, |known| known.peaks[0] as f32 / known.peaks[1].max(1) as f32);
     let of_routers = most_of_one.min(of_routers * largest_share);

@@ -67,6 +67,15 @@ fn insert(marks: &mut Vec<Mark>, mark: Mark) -> bool {
     marks.binary_search(&mark).map_err(|place| marks.insert(place, mark)).is_err()
 }
 
+/// Both are in order.
+fn remove_known(marks: &mut Vec<Mark>, known: &[Mark]) {
+    let mut known = known.iter().peekable();
+    marks.retain(|mark| {
+        while known.next_if(|it| *it < mark).is_some() {}
+        known.peek() != Some(&mark)
+    });
+}
+
 impl Flood {
     pub(super) fn new(whole_from: Epoch) -> Self {
         Self { from: whole_from, whole_from, ..Self::default() }
@@ -118,13 +127,17 @@ impl Flood {
     ) -> bool {
         let classes = if self.classes.is_empty() { ClassSet::ALL } else { self.classes };
         let brought = |epochs| {
-            let mut sums = BTreeMap::<Sender, u64>::new();
-            for ((collector, source), volume) in sources.detector.sources(target, epochs, classes) {
+            let each = sources.detector.sources(target, epochs, classes).into_iter();
+            let mut sums = Vec::from_iter(each.map(|((collector, source), volume)| {
                 let exporter = source.and_then(|source| sources.streams.exporter_of(collector, source));
                 let sender = (collector_mark(sources.streams.name(collector)), exporter.map(exporter_mark));
-                *sums.entry(sender).or_default() += volume.packets.min(1 << 48);
-            }
-            Vec::from_iter(sums)
+                (sender, volume.packets.min(1 << 48))
+            }));
+            sums.sort_unstable_by_key(|((collector, exporter), _)| {
+                u64::from(*collector) << 32 | exporter.map_or(0, |it| u64::from(it) + 1)
+            });
+            let alike = sums.chunk_by(|one, next| one.0 == next.0);
+            Vec::from_iter(alike.map(|all| (all[0].0, all.iter().map(|(_, packets)| packets).sum::<u64>())))
         };
         if self.onset == Some(epoch + 2) && load <= USUAL_LOAD && self.carriers.is_none() {
             self.usual = brought(epoch..epoch + 1);
@@ -285,9 +298,11 @@ impl Flood {
     /// Makes a cover stand for another flood too.
     pub(super) fn inherit(&mut self, theirs: Option<Carriers>) {
         self.told_in = None;
-        self.carriers = self.carriers.take().zip(theirs).map(|(mut own, theirs)| {
+        self.carriers = self.carriers.take().zip(theirs).map(|(mut own, mut theirs)| {
+            // A storm's victims have the same thousands of routers, which need not be sorted in each time.
+            remove_known(&mut theirs.exporters, &own.exporters);
             let mut unshown = [&own.unshown[..], &theirs.unshown].concat();
-            unshown.sort_unstable();
+            unshown.sort();
             unshown.dedup();
             own.join(theirs);
             Carriers { unshown, ..own }

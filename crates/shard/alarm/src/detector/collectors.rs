@@ -174,6 +174,11 @@ impl Collectors {
         self.streams.iter().all(|stream| stream.answered >= number || !stream.is_present(now))
     }
 
+    /// The newest watch for which that holds.
+    pub(super) fn answered_by_all(&self, now: Time) -> u32 {
+        self.each().filter(|stream| stream.is_present(now)).map(|it| it.answered).min().unwrap_or(u32::MAX)
+    }
+
     /// Whether over two thirds of them carried it out so long ago that the others count as silent. They may hear nothing, and still be heard.
     pub(super) fn has_only_stragglers(&self, number: u32, now: Time) -> bool {
         let present = (0..).zip(&self.streams).filter(|(_, stream)| stream.is_present(now));

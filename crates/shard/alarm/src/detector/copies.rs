@@ -61,6 +61,7 @@ pub(super) struct Copies {
     /// Those that may have a copy or be one, and their collectors.
     shared: FeedSet,
     sharing: Vec<bool>,
+    version: u64,
 }
 
 impl Copies {
@@ -114,6 +115,7 @@ impl Copies {
         let former =
             self.partings.range(feed.pairs()).map(|((_, other), last)| (*other, *last)).collect_vec();
         let id = self.number(feed);
+        self.version += 1;
         self.contested.set(id, !rivals.is_empty() || !former.is_empty());
         self.known[id.place()].rivals =
             rivals.into_iter().map(|(it, guard)| (self.number(it), guard)).collect();
@@ -123,6 +125,7 @@ impl Copies {
 
     /// The same for its elders. Returns those that it had.
     fn review_elders(&mut self, feed: Feed) -> Option<(FeedId, FeedSet)> {
+        self.version += 1;
         match self.relations.clone().elders.get(&feed).filter(|elders| !elders.is_empty()) {
             Some(elders) => {
                 let numbered = (self.number(feed), elders.iter().map(|elder| self.number(*elder)).collect());
@@ -151,6 +154,11 @@ impl Copies {
         self.sharing.resize(self.sharing.len().max(collector + 1), false);
         self.sharing[collector] = true;
         self.shared.set(id, true);
+    }
+
+    /// It rises whenever other copies may count among the same pieces.
+    pub(super) fn version(&self) -> u64 {
+        self.version
     }
 
     /// No feed has this number, or a higher one.
@@ -224,6 +232,7 @@ impl Copies {
         let id = self.number(feed);
         let own = &mut self.known[id.place()];
         let is_new = own.sent[0].is_none();
+        self.version += u64::from(own.is_spare != is_spare);
         (own.sent[0], own.idle, own.is_spare) = (own.sent[0].max(Some(sent)), 0, is_spare);
         if is_new {
             self.heard.insert(feed);

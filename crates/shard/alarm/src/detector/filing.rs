@@ -134,7 +134,8 @@ impl Sorter {
 impl Detector {
     pub(super) fn file(&mut self) {
         let (mut arrivals, mut sorter) = (std::mem::take(&mut self.pieces), std::mem::take(&mut self.sorter));
-        arrivals.retain_mut(|arrival| self.settle_place(arrival));
+        let answered = self.collectors.answered_by_all(self.now);
+        arrivals.retain_mut(|arrival| self.settle_place(arrival, answered));
         let (now, mut each) = (self.now, self.tree.nodes.len());
         let by_shelf = if arrivals.len() < LARGE_BATCH {
             vec![&arrivals[..]]
@@ -180,7 +181,7 @@ impl Detector {
 
     /// Finds a piece's node, and makes one for a host that has none. False if there is none, or the piece may be a copy.
     #[inline]
-    fn settle_place(&mut self, arrival: &mut Arrival) -> bool {
+    fn settle_place(&mut self, arrival: &mut Arrival, answered: u32) -> bool {
         let Terms { is_spare, is_doubled, .. } = arrival.terms;
         let (host, customers) = (arrival.piece.host, &self.plan.customers);
         let to = IpNet::new_assert(host, arrival.length);
@@ -198,7 +199,8 @@ impl Detector {
             }
             return true;
         }
-        let totalled = (is_spare || is_doubled).then(|| self.totalled_copy(piece, place, is_spare)).flatten();
+        let totalled =
+            (is_spare || is_doubled).then(|| self.totalled_copy(piece, place, is_spare, answered)).flatten();
         if let Some(totalled) = totalled.filter(|_| !is_spare) {
             self.tree.mute(totalled, &piece.share);
         }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use super::series::{Piece, Slice};
-use super::weighing::Weights;
+use super::weighing::{LeftOut, Weights};
 
 /// A reading starts at a multiple of this many pieces.
 pub(super) const STRIDE: usize = 64;
@@ -19,6 +19,8 @@ pub(super) struct Outline {
     strides: Vec<(usize, Option<Slice>)>,
     weighed: usize,
     weights: Weights,
+    /// As last found, with the number of pieces and the [version](super::copies::Copies::version) that it holds for.
+    pub(super) left_out: Option<((usize, u64), LeftOut)>,
 }
 
 /// Between calls, pieces may only have been added at the end.
@@ -40,6 +42,7 @@ impl Outline {
 
     /// The first `count` pieces are about to go.
     pub(super) fn forget(&mut self, pieces: &VecDeque<Piece>, count: usize) {
+        self.left_out = None;
         self.weights.remove(pieces.range(..count.min(self.weighed)));
         self.strides.retain(|(end, _)| *end > count);
         let ends = self.strides.iter_mut().map(|(end, _)| end);

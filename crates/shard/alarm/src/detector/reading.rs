@@ -219,19 +219,25 @@ impl Detector {
         classes: ClassSet,
     ) -> Vec<((CollectorId, Option<Source>), Volume)> {
         let Some(row) = self.plan.customers.row_around(target) else { return Vec::new() };
-        let (span, mut sums) = (
-            self.slices_of(epochs.start).start..self.slices_of(epochs.end).start,
-            foldhash::HashMap::<_, Amount>::default(),
-        );
-        let recent = |&Piece { ref share, collector, feed, .. }: &Piece| {
-            if classes.contains(share.tag.class()) {
-                *sums.entry((collector, feed)).or_default() += share.within(&span);
+        let span = self.slices_of(epochs.start).start..self.slices_of(epochs.end).start;
+        // Each feed's place in `sums` from one on, and then that of each collector's totals.
+        let (copies, mut sums) = (&self.tree.copies, Vec::new());
+        let mut places = vec![0_u32; copies.count() + self.collectors.each().count()];
+        let recent = |piece @ &Piece { ref share, collector, feed, .. }: &Piece| {
+            if !classes.contains(share.tag.class()) {
+                return;
             }
+            let place = &mut places
+                [if piece.is_total() { copies.count() + usize::from(collector) } else { feed.place() }];
+            if *place == 0 {
+                let source = (!piece.is_total()).then(|| copies.feed(feed).source());
+                sums.push(((collector, source), Amount::default()));
+                *place = sums.len() as u32;
+            }
+            sums[*place as usize - 1].1 += share.within(&span);
         };
         self.tree.own((target, row, Test::Chosen), span.clone(), recent, |_, _| {});
-        let source = |feed| (feed != Piece::TOTAL).then(|| self.tree.copies.feed(feed).source());
-        let sums = sums.into_iter().map(|((collector, feed), sum)| ((collector, source(feed)), sum));
-        volumes(sums.sorted_unstable_by_key(|(key, _)| *key))
+        volumes(sums)
     }
 
     /// A crossing that only holds a rule, if its target is over its limit right now and is not judged here. That is so for a

@@ -120,10 +120,16 @@ impl Detector {
     }
 
     /// The place of the target whose totals may hold a copy of a piece, which is for the log at `place`. A blocked carpet
-    /// has no totals, but it needs no spare copy either.
-    pub(super) fn totalled_copy(&self, piece: &Piece, place: usize, is_spare: bool) -> Option<usize> {
+    /// has no totals, but it needs no spare copy either. All collectors have `answered` a watch of that number.
+    pub(super) fn totalled_copy(
+        &self,
+        piece: &Piece,
+        place: usize,
+        is_spare: bool,
+        answered: u32,
+    ) -> Option<usize> {
         let (prefix, node) = self.tree.nodes.get_index(place)?;
-        let places = wider(*prefix, node.row).filter_map(|it: IpNet| self.tree.nodes.get_index_of(&it));
+        let places = wider(*prefix, node.row).filter_map(|it: IpNet| self.tree.find(it));
         for place in [place].into_iter().chain(places) {
             let node = &self.tree.nodes[place];
             let (classes, until) = node.totalled;
@@ -134,7 +140,7 @@ impl Detector {
                 return Some(place);
             }
             // A target that is watched is no part of a wider one's totals.
-            if node.track.as_ref().is_some_and(|it| self.collectors.have_answered(it.asked.0, self.now)) {
+            if node.track.as_ref().is_some_and(|it| it.asked.0 <= answered) {
                 break;
             }
         }

@@ -69,7 +69,7 @@ impl Weights {
 }
 
 /// The feeds that do not count in a log.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct LeftOut {
     wholly: FeedSet,
     /// In the order of their numbers, each with the last slice of sending for which that holds.
@@ -105,10 +105,22 @@ impl Copies {
         if !self.has_any() || pieces.is_empty() {
             return LeftOut::default();
         }
-        // A log keeps its weights only if they take far less room than its pieces.
-        if pieces.len() >= self.count().max(OUTLINED) {
-            return log.with_outline(|outline| self.outweighed(pieces, outline.weights(pieces)));
+        if pieces.len() < OUTLINED {
+            return self.weigh_afresh(pieces);
         }
+        log.with_outline(|outline| {
+            let basis = (pieces.len(), self.version());
+            let known = outline.left_out.take().filter(|(then, _)| *then == basis).map(|(_, it)| it);
+            // A log keeps its weights only if they take far less room than its pieces.
+            let left_out = known.unwrap_or_else(|| match pieces.len() >= self.count() {
+                true => self.outweighed(pieces, outline.weights(pieces)),
+                false => self.weigh_afresh(pieces),
+            });
+            outline.left_out.insert((basis, left_out)).1.clone()
+        })
+    }
+
+    fn weigh_afresh(&self, pieces: &VecDeque<Piece>) -> LeftOut {
         SCALES.with_borrow_mut(|weights| {
             weights.add(pieces.iter());
             let left_out = self.outweighed(pieces, weights);
@@ -204,5 +216,83 @@ impl Copies {
             true => Fate::Waits,
         }));
         Some(fates)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use floodwall_model::Time;
+    use floodwall_wire::alarm::Tag;
+
+    use super::super::feeds::{Feed, Relation, Relations};
+    use super::super::series::{Age, Share};
+    use super::*;
+
+    /// Whether each piece counts, straight from the rules. No feed is spare, and a time is its own slice.
+    fn counts(pieces: &[(Feed, Piece)], relations: &Relations) -> Vec<bool> {
+        let mut weights = BTreeMap::<Feed, f64>::new();
+        pieces.iter().for_each(|(feed, piece)| *weights.entry(*feed).or_default() += worth(piece));
+        let through = |feed: Feed| {
+            let own = weights[&feed];
+            let heavier = weights.iter().filter(|(it, theirs)| (**theirs, feed) > (own, **it));
+            let each = heavier.map(|(other, _)| match relations.pairs.get(&(feed, *other)) {
+                Some(Relation::Distinct { since }) => since.map(|it| it.0 as Slice),
+                Some(Relation::Rival { .. }) => Some(Slice::MAX),
+                None => feed.is_presumed_copy_of(*other).then_some(Slice::MAX),
+            });
+            each.max().flatten()
+        };
+        let mut through = BTreeMap::from_iter(weights.keys().map(|feed| (*feed, through(*feed))));
+        for (new, elders) in relations.elders.iter().filter(|(new, _)| weights.contains_key(new)) {
+            let began = pieces.iter().find(|(feed, _)| feed == new).unwrap().1.arrived();
+            let is_in = |elder: &&Feed| through.get(elder).is_some_and(|it| *it != Some(Slice::MAX));
+            let elders = BTreeSet::from_iter(elders.iter().filter(is_in));
+            let lately =
+                pieces.iter().filter(|(feed, it)| elders.contains(feed) && it.arrived() + SECOND >= began);
+            if lately.map(|(_, it)| worth(it)).sum::<f64>() >= weights[new] {
+                through.insert(*new, Some(Slice::MAX));
+            } else if through[new] != Some(Slice::MAX) {
+                through.extend(elders.into_iter().map(|elder| (*elder, Some(Slice::MAX))));
+            }
+        }
+        pieces.iter().map(|(feed, piece)| through[feed] < Some(piece.sent())).collect()
+    }
+
+    #[test]
+    fn the_same_pieces_count_as_by_the_rules_while_relations_change_and_numbers_are_given_out_again() {
+        let (mut copies, mut relations) = (Copies::default(), Relations::default());
+        let (mut random, mut left_out) = (fastrand::Rng::with_seed(1), 0);
+        for round in 0..1500 {
+            let draw = |random: &mut fastrand::Rng| Feed::new(round / 10 + random.u64(..40), random.u16(..3));
+            let [one, other] = [(); 2].map(|()| draw(&mut random));
+            let since = random.bool().then(|| Time(random.i64(0..200)));
+            let relation =
+                [Relation::Distinct { since }, Relation::Rival { behind_ms: 0 }][random.usize(..2)];
+            relations.pairs.extend((one != other).then_some(((one, other), relation)));
+            relations.pairs.retain(|_, _| random.u8(..100) > 0);
+            let elders = (0..random.u8(..20)).map(|_| draw(&mut random)).filter(|it| *it != one);
+            relations.elders.insert(one, elders.sorted().dedup().collect());
+            relations.elders.retain(|_, _| random.u8(..10) > 0);
+            copies.set_relations(relations.clone(), |time| time.0 as Slice);
+            copies.age();
+            let (mut log, mut pieces) = (Log::default(), Vec::new());
+            for _ in 0..[3, 60, 700][random.usize(..3)] {
+                let (feed, last) = (draw(&mut random), random.i32(0..200));
+                let share =
+                    Share::new(last..last + 1, (Tag(0), Default::default()), Age::Recent, Default::default());
+                let (share, host) = (Share { sums: [random.u8(1..4).into(); 2], ..share }, [0; 4].into());
+                let id = copies.note(feed, false, last).0;
+                let piece = Piece { share, host, collector: feed.collector, feed: id, lag: 0, delay: 0 };
+                log.push(piece);
+                pieces.push((feed, piece));
+            }
+            let found = copies.left_out(&log);
+            let found = Vec::from_iter(pieces.iter().map(|(_, piece)| !found.contains(piece)));
+            assert_eq!(found, counts(&pieces, &relations), "round {round}");
+            left_out += found.iter().filter(|counts| !**counts).count();
+        }
+        assert!(left_out > 100_000 && copies.count() < 250, "{left_out}, {}", copies.count());
     }
 }
