@@ -1,10 +1,11 @@
 //! One host's flood, behind routers of several rates and lags.
 
+use floodwall_alarm::{Feed, Relations};
 use floodwall_model::Class::{Esp, Ntp, Tcp, Udp};
-use floodwall_model::ClassSet;
+use floodwall_model::{ClassSet, Crossing};
 
 use crate::network::*;
-use crate::rig::{START, Shard, row, sample, targets, victim};
+use crate::rig::{START, Shard, delay, row, sample, targets, victim};
 
 fn network(worth: u64) -> Network {
     Network::new(row("10.1.0.0/16", [worth, 1 << 20, 1 << 20]))
@@ -86,4 +87,21 @@ fn turns_a_second_apart_do_not_add_up_once_the_earlier_is_kept_by_tenths() {
         shard.send_late(&victim(), Udp, 1, 0..15_000, 10_000);
         assert_eq!(targets(&shard.play()), [""; 0], "phase {phase}");
     }
+}
+
+/// Each of 120 collectors has a router, and the last 20 are new beside all the others for the whole time.
+fn with_returned_site(per_second: i64) -> Vec<Crossing> {
+    let mut shard = Shard::with_collectors(vec![row("10.1.0.0/16", [200, 1 << 20, 1 << 20])], 120);
+    let feed = |collector: u16| Feed::new(1 + u64::from(collector), collector);
+    let elders = (100..120).map(|new| (feed(new), (0..100).map(feed).collect())).collect();
+    shard.detector.set_relations(Relations { elders, ..Relations::default() });
+    shard.send(&victim(), Udp, per_second, 1000..5000);
+    shard.play()
+}
+
+#[test]
+fn while_a_returned_sites_routers_are_held_apart_the_others_prove_a_flood_and_the_two_do_not_add_up() {
+    let delays = Vec::from_iter(with_returned_site(490).iter().map(|it| delay(it, 1000)));
+    assert!(matches!(delays[..], [..700]), "{delays:?}");
+    assert_eq!(targets(&with_returned_site(230)), [""; 0]);
 }
