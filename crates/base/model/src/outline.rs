@@ -1,30 +1,59 @@
 //! The rows as an edge holds them.
 //!
 //! There are thousands of edges, and each asks only about its filters' targets. So theirs have no index by address, which
-//! makes them a third as large, and a question ten times as slow.
+//! makes them a third as large, and a question ten times as slow. Where limits are learned, nearly every row has its own, and an
+//! edge reads only a flooded row's. So those stay encoded.
 
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use ipnet::IpNet;
 
 use crate::rows::Cells;
-use crate::{Paged, Row, RowChanges, Rows};
+use crate::{Limits, Paged, Row, RowChanges, Rows};
 
 /// Copies share all that neither has changed.
 #[derive(Clone, Debug, Default)]
 pub struct Outline {
-    rows: Paged<IpNet, Arc<Cells>>,
+    rows: Paged<IpNet, Arc<Cells<Packed>>>,
     /// Every length that a row has had, in IPv4 and in IPv6. The longest come first.
     lengths: [Vec<u8>; 2],
     /// The same as [`Rows::print`].
     pub(crate) print: u64,
 }
 
+/// A row's settings.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Packed {
+    /// Of the limits, it has only the communities. So there are few of these, and rows share them.
+    terms: Arc<Row>,
+    limits: Box<[u8]>,
+}
+
+impl Packed {
+    fn new(mut row: Row, known: &mut HashSet<Arc<Row>>) -> Self {
+        let limits = std::mem::replace(&mut row.limits, Limits::NONE);
+        if let Some(communities) = limits.communities() {
+            row.limits.change_extras(|extras| extras.communities = communities.clone());
+        }
+        let terms = known.get(&row).cloned().unwrap_or_else(|| Arc::new(row));
+        known.insert(terms.clone());
+        Self { terms, limits: postcard::to_stdvec(&limits).expect("limits have a postcard form")[..].into() }
+    }
+
+    fn to_row(&self) -> Row {
+        Row {
+            limits: postcard::from_bytes(&self.limits).expect("it has encoded them"),
+            ..Row::clone(&self.terms)
+        }
+    }
+}
+
 /// One of its rows.
 #[derive(Clone, Copy)]
 pub struct Outlined<'a> {
     pub prefix: IpNet,
-    cells: &'a Cells,
+    cells: &'a Cells<Packed>,
 }
 
 impl<'a> Outlined<'a> {
@@ -33,8 +62,13 @@ impl<'a> Outlined<'a> {
     }
 
     /// The row with no customer and no true prefix.
-    pub fn cells(self) -> &'a Row {
-        &self.cells.settings
+    pub fn to_cells(self) -> Row {
+        self.cells.settings.to_row()
+    }
+
+    /// The same at no cost, but of its limits this has only the communities.
+    pub fn without_limits(self) -> &'a Row {
+        &self.cells.settings.terms
     }
 }
 
@@ -48,8 +82,8 @@ impl Outline {
 
     pub(crate) fn apply(&mut self, changes: RowChanges) {
         let Self { rows, lengths, print } = self;
-        let mut added = 0_u64;
-        let changes = changes.into_rows().inspect(|(prefix, cells)| {
+        let (mut added, mut known) = (0_u64, HashSet::default());
+        let changes = changes.into_rows(|row| Packed::new(row, &mut known)).inspect(|(prefix, cells)| {
             let lengths = &mut lengths[usize::from(prefix.addr().is_ipv6())];
             if let Err(at) = lengths.binary_search_by(|length| prefix.prefix_len().cmp(length)) {
                 lengths.insert(at, prefix.prefix_len());
@@ -72,7 +106,7 @@ impl Outline {
 
     pub(crate) fn changes_since(&self, earlier: &Self) -> RowChanges {
         let changed = self.rows.unshared(&earlier.rows).filter(|(_, [was, is])| was != is);
-        RowChanges::of(changed.map(|(prefix, [_, is])| (*prefix, is)))
+        RowChanges::of(changed.map(|(prefix, [_, is])| (*prefix, is)), Packed::to_row)
     }
 
     /// The prefixes of the rows that another has otherwise.
@@ -94,5 +128,32 @@ impl Outline {
         let target = target.trunc();
         let inside = self.rows.from_key(&target).take_while(move |(prefix, _)| target.contains(prefix));
         inside.map(|(prefix, cells)| Outlined { prefix: *prefix, cells })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Class, ClassLimit, Customers, Limit};
+
+    #[test]
+    fn rows_with_limits_of_their_own_share_the_rest_and_come_back_whole() {
+        let row = |nth: u8| {
+            let (limit, (action, escalation)) = (Limit { pps: 1 << nth, bps: u64::MAX }, Default::default());
+            let by_class = vec![ClassLimit { classes: Class::Syn.into(), limit }];
+            let mut limits = Limits { host: limit, by_class, ..Limits::NONE };
+            limits.change_extras(|extras| extras.hold_s = Some(nth.into()));
+            let (customer, prefix) = (nth.to_string(), IpNet::new_assert([10, 0, nth, 0].into(), 24));
+            Row { customer, prefix, limits, action, alert_only: nth < 5, by_protocol: false, escalation }
+        };
+        let rows = Vec::from_iter((0..60).map(row));
+        let (outline, mut terms) = (Customers::from(rows.clone()).outline(), HashSet::default());
+        for row in rows {
+            let held = outline.around(row.prefix).unwrap();
+            assert_eq!(held.without_limits().alert_only, row.alert_only);
+            assert_eq!(Row { customer: held.customer().into(), prefix: held.prefix, ..held.to_cells() }, row);
+            terms.insert(std::ptr::from_ref(held.without_limits()));
+        }
+        assert_eq!(terms.len(), 2);
     }
 }

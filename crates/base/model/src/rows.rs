@@ -35,13 +35,13 @@ pub fn regions(changed: impl IntoIterator<Item = IpNet>) -> Vec<IpNet> {
 
 /// A row without its prefix. Most customers have the same settings as many others.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) struct Cells {
+pub(crate) struct Cells<S = Row> {
     print: u64,
     pub(crate) customer: Box<str>,
-    pub(crate) settings: Arc<Row>,
+    pub(crate) settings: Arc<S>,
 }
 
-impl Cells {
+impl<S> Cells<S> {
     /// A digest of the row that has them on a prefix.
     pub(crate) fn print_at(&self, prefix: IpNet) -> u64 {
         let seed = self.print ^ u64::from(prefix.prefix_len()) ^ u64::from(prefix.max_prefix_len()) << 8;
@@ -49,7 +49,7 @@ impl Cells {
     }
 }
 
-impl Hash for Cells {
+impl<S> Hash for Cells<S> {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         self.print.hash(hasher);
     }
@@ -107,22 +107,28 @@ pub struct RowChanges {
 }
 
 impl RowChanges {
-    /// They must be in order.
-    pub(crate) fn of<'a>(rows: impl Iterator<Item = (IpNet, Option<&'a Arc<Cells>>)>) -> Self {
+    /// They must be in order. `unpack` undoes what [`Self::into_rows`] has made of their settings.
+    pub(crate) fn of<'a, S: Eq + Hash + 'a>(
+        rows: impl Iterator<Item = (IpNet, Option<&'a Arc<Cells<S>>>)>,
+        unpack: impl Fn(&S) -> Row,
+    ) -> Self {
         let (mut settings, mut cells) = (Numbers::new(), Numbers::new());
         let rows = rows.map(|(prefix, its)| (prefix, its.map(|it| cells.of(it)))).collect();
         let cells = cells.into_values().map(|it| (it.customer.clone(), settings.of(&*it.settings))).collect();
-        Self { settings: settings.into_values().cloned().collect(), cells, rows }
+        Self { settings: settings.into_values().map(unpack).collect(), cells, rows }
     }
 
     /// In order, and each prefix once.
-    pub(crate) fn into_rows(self) -> impl Iterator<Item = (IpNet, Option<Arc<Cells>>)> {
+    pub(crate) fn into_rows<S>(
+        self,
+        mut pack: impl FnMut(Row) -> S,
+    ) -> impl Iterator<Item = (IpNet, Option<Arc<Cells<S>>>)> {
         let Self { settings, cells, mut rows } = self;
         // Those of a damaged plan need not be as they were written.
         rows.iter_mut().for_each(|(prefix, _)| *prefix = prefix.trunc());
         rows.sort_unstable_by_key(|(prefix, _)| *prefix);
         rows.dedup_by_key(|(prefix, _)| *prefix);
-        let settings = Vec::from_iter(settings.into_iter().map(|row| (print_of(&row), Arc::new(row))));
+        let settings = Vec::from_iter(settings.into_iter().map(|row| (print_of(&row), Arc::new(pack(row)))));
         let cells = Vec::from_iter(cells.into_iter().map(|(customer, at)| {
             let (print, settings) = settings.get(at as usize)?.clone();
             Some(Arc::new(Cells { print: xxh3_64_with_seed(customer.as_bytes(), print), customer, settings }))
@@ -299,11 +305,14 @@ impl Rows {
 
     /// Equal tables give equal bytes, however they were made.
     pub fn changes_since(&self, earlier: &Self) -> RowChanges {
-        RowChanges::of(self.differing(earlier).map(|(prefix, [_, is])| (prefix, is.map(|it| &it.cells))))
+        RowChanges::of(
+            self.differing(earlier).map(|(prefix, [_, is])| (prefix, is.map(|it| &it.cells))),
+            Row::clone,
+        )
     }
 
     pub(crate) fn apply(&mut self, changes: RowChanges) {
-        let rows = changes.into_rows().map(|(prefix, cells)| {
+        let rows = changes.into_rows(|row| row).map(|(prefix, cells)| {
             (prefix, cells.map(|cells| Entry { prefix, parent: NO_ROW, cells, row: OnceLock::new() }))
         });
         if self.is_empty() {

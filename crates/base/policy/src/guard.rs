@@ -20,7 +20,7 @@ pub struct Guard {
 }
 
 fn terms(row: Outlined<'_>) -> Terms {
-    Terms::of(row.cells())
+    Terms::of(row.without_limits())
 }
 
 impl Guard {
@@ -45,7 +45,7 @@ impl Guard {
     /// The same as [`grounds`](crate::grounds()) gives for the plan.
     pub fn grounds(&self, target: IpNet) -> u32 {
         let (row, inside) = self.rows_at(target);
-        let of_row = row.map(|row| grounds::of_row(self.grounds, row.cells()));
+        let of_row = row.map(|row| grounds::of_row(self.grounds, &row.to_cells()));
         of_row.map_or(0, |row| grounds::of_target(row, inside.map(|row| row.prefix)))
     }
 
@@ -101,7 +101,10 @@ impl Guard {
 
     /// Those of the narrowest row that holds a target.
     pub fn communities(&self, target: IpNet) -> &[Community] {
-        self.rows.around(target).and_then(|row| row.cells().limits.communities()).map_or(&[], |all| all)
+        self.rows
+            .around(target)
+            .and_then(|row| row.without_limits().limits.communities())
+            .map_or(&[], |all| all)
     }
 
     /// The prefixes of the rows that are narrower than a target and inside it.
