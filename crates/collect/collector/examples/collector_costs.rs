@@ -1,5 +1,6 @@
 //! What a record costs one of the whole carrier's sixty collectors, with no sockets:
-//! `collector_costs [caches] [dual] [links] [calm]`.
+//! `collector_costs [caches] [dual] [links] [calm] [changes] [divided]`. With `changes`, ten rows change in each second. With
+//! `divided`, only dividing the alarms among replicas is timed.
 //!
 //! The processor's caches are emptied before each tick, as the other nodes of a machine empty them. No replica runs. Each flood
 //! is watched, ruled and totalled at about the times at which that happens in a cluster, and innocent targets stay watched.
@@ -14,6 +15,7 @@ use floodwall_flow::{Datagram, Decoder};
 use floodwall_model::routers::Router;
 use floodwall_model::*;
 use floodwall_traffic::{Flood, Generator, Scenario, Shape, World};
+use floodwall_wire::Message;
 use floodwall_wire::alarm::Watch;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -32,10 +34,12 @@ fn main() {
     }
     scenario.floods.retain(|_| !has("calm"));
     let (ms, world) = (i64::from(scenario.seconds) * 1000, Arc::new(World::new(scenario).unwrap()));
-    let (mut collector, mut filters) = (Offline::new(plans(&world, has("links")), START), Vec::new());
+    let mut plans = plans(&world, has("links"));
+    let (mut collector, mut filters) = (Offline::new(plans.clone(), START), Vec::new());
     let mut generator = Generator::new(world.clone(), START, (0..7).map(|nth| nth * 61));
     let (mut others, mut all, mut ten) = (vec![0u64; 4 << 20], Cost::default(), Cost::default());
     let (mut decoder, mut decoded) = (Decoder::default(), Datagram::default());
+    let mut digest = xxhash_rust::xxh3::Xxh3Default::new();
     let from_ms = if has("caches") { 70_000 } else { 10_000 };
     for now in (TICK_MS..=ms).step_by(TICK_MS as usize) {
         let mut datagrams = Vec::new();
@@ -59,6 +63,10 @@ fn main() {
             totalled: totalled.map(|it| (it.target, filter(it).classes.as_matched())).collect(),
             ..Watch::default()
         };
+        if has("changes") && now % 1000 == 0 {
+            plans.push(changed(plans.newest(), START.plus_ms(now).epoch() + 2).into());
+            collector.set_plans(plans.clone());
+        }
         others.iter_mut().step_by(8).for_each(|it| *it = std::hint::black_box(*it + 1));
         // Datagrams have just been copied from the kernel when they are decoded.
         let received = datagrams.iter().map(|(source, payload, at)| Received {
@@ -77,15 +85,27 @@ fn main() {
                 collector.handle_ack(&"0".into());
             }
         }
-        let bytes = collector.tick(START.plus_ms(now), received);
-        let cost = [cpu_ns() - began, bytes[0] as u64, bytes[1] as u64, records];
+        let mut frames = collector.tick_for_frames(START.plus_ms(now), received);
+        let mut ns = cpu_ns() - began;
+        if has("divided") {
+            let alarms = Vec::from_iter(frames[0].drain(..).filter_map(|frame| match frame.decode() {
+                Ok(Message::Alarm(alarm)) => Some(alarm),
+                _ => None,
+            }));
+            let began = cpu_ns();
+            frames[0].extend(alarms.iter().flat_map(|alarm| collector.divide(alarm)));
+            ns = cpu_ns() - began;
+        }
+        frames.iter().flatten().for_each(|frame| digest.update(&frame.0));
+        let [alarms, deltas] = frames.map(|frames| frames.iter().map(|frame| frame.0.len() as u64).sum());
+        let cost = [ns, alarms, deltas, records];
         ten.add(cost);
         all.add(if now > from_ms { cost } else { [0; 4] });
         if now % 10_000 == 0 {
             println!("to {:3} s: {}", now / 1000, std::mem::take(&mut ten));
         }
     }
-    println!("from {} s: {all}", from_ms / 1000);
+    println!("from {} s: {all}; digest {:016x}", from_ms / 1000, digest.digest());
 }
 
 /// Nanoseconds, bytes of alarms, bytes of deltas, and records.
@@ -123,6 +143,18 @@ fn filter(flood: &Flood) -> Filter {
     let classes = protocols.map(Protocol::plain).collect();
     let fingerprint = Fingerprint { selectors: selectors.collect(), ..Fingerprint::coarse(1, classes) };
     Filter { classes, fingerprint: Some(fingerprint.into()), ..Filter::dropping("rule".into(), flood.target) }
+}
+
+/// The next plan, in which five rows have gone and five have another setting.
+fn changed(earlier: &Plan, from: Epoch) -> Plan {
+    let (mut plan, rows) =
+        (Plan { version: earlier.version + 1, from, ..earlier.clone() }, earlier.customers.rows());
+    let picked = rows.entries().skip(from as usize * 7919 % (rows.len() / 10)).step_by(rows.len() / 10);
+    let change = |(nth, row): (usize, &Entry)| {
+        (row.prefix, (nth % 2 == 0).then(|| Row { by_protocol: !row.cells().by_protocol, ..row.to_row() }))
+    };
+    plan.change_rows(picked.enumerate().map(change).collect());
+    plan
 }
 
 /// Each shard has one replica, whose name is the shard's number.

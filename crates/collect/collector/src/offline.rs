@@ -3,7 +3,7 @@
 use floodwall_model::{Filter, Instant, NodeName, Plans, Time};
 use floodwall_node::Frame;
 use floodwall_wire::Message;
-use floodwall_wire::alarm::Watch;
+use floodwall_wire::alarm::{Alarm, Watch};
 
 use crate::Received;
 use crate::collector::{Collector, Learned};
@@ -21,6 +21,10 @@ impl Offline {
         Self(Collector::new(plans, Learned::default(), 1, moment(since)))
     }
 
+    pub fn set_plans(&mut self, plans: Plans) {
+        self.0.set_plans(plans);
+    }
+
     pub fn handle_watch(&mut self, replica: &NodeName, watch: &Watch) {
         self.0.forwarder().handle_watch(replica, watch);
     }
@@ -34,18 +38,21 @@ impl Offline {
         self.0.forwarder().change_filters(version, filters.iter().map(|it| (it.target, Some(it))));
     }
 
+    /// An alarm as each of three replicas gets it, while they divide their rows.
+    pub fn divide(&mut self, alarm: &Alarm) -> [Frame; 3] {
+        [0, 1, 2].map(|own| {
+            let left = (false, [0, 1, 2].map(|place| place != own));
+            Frame::new(&Message::Alarm(self.0.forwarder().without_rows(alarm.clone(), left)))
+        })
+    }
+
     /// Reads some datagrams as under a heavy load, on several threads.
     pub fn read_beside_lanes<'a>(&mut self, now: Time, datagrams: impl Iterator<Item = Received<'a>>) {
         self.0.handle_clock(moment(now));
         self.0.read_beside_lanes(|handle| datagrams.for_each(|datagram| _ = handle(datagram)));
     }
 
-    /// Reads some datagrams and ends a tick. Returns the bytes of its alarms, and of its deltas.
-    pub fn tick<'a>(&mut self, now: Time, datagrams: impl Iterator<Item = Received<'a>>) -> [usize; 2] {
-        self.tick_for_frames(now, datagrams).map(|frames| frames.iter().map(|frame| frame.0.len()).sum())
-    }
-
-    /// The same, and returns the alarms and deltas themselves.
+    /// Reads some datagrams and ends a tick. Returns its alarms and its deltas.
     pub fn tick_for_frames<'a>(
         &mut self,
         now: Time,

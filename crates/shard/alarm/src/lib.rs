@@ -29,7 +29,6 @@ pub use crew::{TARGETS, spread, tend_helpers};
 pub use detector::{
     CollectorId, Detector, Dossier, Feed, Outcome, Relation, Relations, Sampled, Seen, Shapes,
 };
-pub use division::without_rows;
 use floodwall_model::{Time, subnet_of};
 use floodwall_wire::alarm::SLICE_MS;
 pub use forwarder::{Blocks, Forwarder, SavedPeriod};

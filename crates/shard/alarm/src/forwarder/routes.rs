@@ -13,7 +13,7 @@ use ipnet::IpNet;
 use itertools::Itertools;
 
 use super::signs::{Chances, TotalWeighing, Weighing};
-use crate::{HORIZON, SECOND};
+use crate::{HORIZON, SECOND, division};
 
 /// Kinds that no row has any longer are forgotten once there are this many more than twice as many as there were.
 const SPARE_KINDS: usize = 10_000;
@@ -23,8 +23,16 @@ const SPARE_KINDS: usize = 10_000;
 #[repr(align(16))]
 pub(super) struct Route {
     pub(super) chances: Chances,
-    /// A place in [`Routes::kinds`].
-    kind: u32,
+    /// A place in [`Routes::kinds`], above two bits for the replica that answers for the row while rows are divided.
+    numbers: u32,
+}
+
+impl Route {
+    /// See [`division::place_of`]. `None` if no row owns the route's addresses.
+    #[inline]
+    pub(super) fn replica(self) -> Option<usize> {
+        (self.numbers != NOWHERE.numbers).then_some(self.numbers as usize % 4)
+    }
 }
 
 /// What many rows have in common, and so stays in the processor's cache.
@@ -78,7 +86,7 @@ pub(super) struct Routes {
     pub(super) has_customers: bool,
 }
 
-const NOWHERE: Route = Route { chances: Chances::NONE, kind: u32::MAX };
+const NOWHERE: Route = Route { chances: Chances::NONE, numbers: u32::MAX };
 
 impl Routes {
     pub(super) fn new(plan: Arc<Plan>, plans: &Plans) -> Self {
@@ -133,7 +141,7 @@ impl Routes {
                 let cut = place.is_cut().then(|| number(cut, place.clone()));
                 *has_customers |= customer.is_some();
                 let kind = Kind { weighing, row_length, home: place.home, cut, customer, has_moved };
-                Route { chances, kind: number(kinds, kind) }
+                Route { chances, numbers: number(kinds, kind) << 2 | division::place_of(&row) as u32 }
             });
         }
         if is_whole {
@@ -144,7 +152,7 @@ impl Routes {
     /// `None` if no row owns the route's addresses.
     #[inline]
     pub(super) fn kind(&self, route: Route) -> Option<&Kind> {
-        self.kinds.get_index(route.kind as usize)
+        self.kinds.get_index((route.numbers >> 2) as usize)
     }
 
     /// The shard that judges the prefix of this length around a host whose row is of this kind.

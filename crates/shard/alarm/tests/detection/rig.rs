@@ -400,10 +400,11 @@ impl Shard {
             }
             let mut shelf = self.shelves.get_mut(usize::from(collector));
             shelf.iter_mut().for_each(|it| it.exchange(forwarder.blocks()[0], now));
-            forwarder.poll_alarms(Instant(now.0 * 1000), now, |_, mut alarm| {
+            let mut alarms = Vec::new();
+            forwarder.poll_alarms(Instant(now.0 * 1000), now, |_, alarm| alarms.push(alarm));
+            alarms.into_iter().for_each(|mut alarm| {
                 if self.divides && self.detector.left_places().contains(&true) {
-                    let rows = &self.plans.at(now.epoch()).customers;
-                    alarm = floodwall_alarm::without_rows(alarm, (true, self.detector.left_places()), rows);
+                    alarm = forwarder.without_rows(alarm, (true, self.detector.left_places()));
                 }
                 if collector == 0 {
                     alarm.read_at = alarm.read_at.plus_ms(self.misread_ms);
