@@ -6,7 +6,8 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use floodwall_model::{Count, Epoch, Plan, ShardId};
+use floodwall_model::{Count, EVERYWHERE, Epoch, Plan, ShardId};
+use ipnet::IpNet;
 
 use crate::address::Address;
 use crate::by_class::ByClass;
@@ -24,6 +25,9 @@ pub trait Encode: Default {
         allowance: (Count, fn(u64) -> u64),
         out: &mut Vec<(ShardId, Sketch)>,
     ) -> Count;
+
+    /// Prefixes outside which it sketches a log alike under two plans.
+    fn changed(&self, earlier: &Plan, later: &Plan) -> Vec<IpNet>;
 }
 
 #[derive(Default)]
@@ -65,6 +69,10 @@ impl Encode for Encoder {
             out.push((shard, writer.finish(epochs.clone(), plan.version)));
         }
         allowance.zip(spent, u64::saturating_sub)
+    }
+
+    fn changed(&self, earlier: &Plan, later: &Plan) -> Vec<IpNet> {
+        if earlier.shards == later.shards { later.changed_since(earlier) } else { EVERYWHERE.into() }
     }
 }
 

@@ -15,6 +15,7 @@ mod log;
 mod peaks;
 mod radix;
 mod routes;
+mod run;
 mod sample;
 mod sketch;
 mod sketcher;

@@ -7,6 +7,7 @@ use std::hint::select_unpredictable;
 use std::net::IpAddr;
 
 use floodwall_model::{Class, Count};
+use ipnet::IpNet;
 
 use crate::address::{Address, V6};
 use crate::radix;
@@ -110,6 +111,22 @@ impl Log {
         }
     }
 
+    /// Takes out the pieces inside some prefixes, which must be sorted, with none inside another.
+    pub(crate) fn split_off(&mut self, prefixes: &[IpNet]) -> Self {
+        if prefixes.is_empty() {
+            return Self::default();
+        }
+        let (mut v4, mut v6) = (Vec::new(), Vec::new());
+        for prefix in prefixes {
+            match prefix {
+                IpNet::V4(it) => v4.push((it.network().to_bits(), it.broadcast().to_bits())),
+                IpNet::V6(it) => v6.push((V6::from(it.network()), V6::from(it.broadcast()))),
+            }
+        }
+        let (v4, v6) = (extract(&mut self.v4, &v4), extract(&mut self.v6, &v6));
+        Self { v4, v6, large: self.large.clone(), ..*self }
+    }
+
     /// Keeps its memory.
     pub(crate) fn clear(&mut self) {
         self.v4.clear();
@@ -117,6 +134,14 @@ impl Log {
         self.large.clear();
         (self.units, self.rate) = Default::default();
     }
+}
+
+/// `ranges` are in order, each with its first address and its last.
+fn extract<A: Address>(pieces: &mut Vec<(A, Piece)>, ranges: &[(A, A)]) -> Vec<(A, Piece)> {
+    let is_inside = |(host, _): &mut (A, Piece)| {
+        ranges.get(ranges.partition_point(|(_, last)| last < host)).is_some_and(|(first, _)| first <= host)
+    };
+    pieces.extract_if(.., is_inside).collect()
 }
 
 /// Adds a piece to the `recent` one if it fits there, and otherwise appends it. No processor could predict which.

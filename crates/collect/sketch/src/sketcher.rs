@@ -4,7 +4,6 @@
 //! late and the long flows that passed through it. The fewer sketches it takes, the shorter they are together.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use floodwall_model::{Count, Epoch, Plans, ShardId};
 
@@ -12,7 +11,7 @@ use crate::encoder::{Encode, Encoder};
 use crate::flows::{Flows, RUNS};
 use crate::held::{Held, OpenSecond, SHOWN};
 use crate::log::Log;
-use crate::{Sample, Sketch};
+use crate::{Sample, Sketch, run};
 
 /// The most pieces that are logged in all, and the most memory that the shown and the earlier parts of long flows wait in.
 const MOST_PIECES: usize = 5 << 18;
@@ -155,18 +154,13 @@ impl<E: Encode> Sketcher<E> {
                 .seconds
                 .extend((second.log.len() > 0).then_some((epoch, OpenSecond { since: 0, ..second })));
             for (power, log) in runs.iter_mut().enumerate().filter(|(_, log)| log.len() > 0) {
-                self.sketch_run(epoch..epoch + (1 << power), log);
+                run::sketch(
+                    &mut self.encoder,
+                    log,
+                    (epoch..epoch + (1 << power), &self.plans),
+                    &mut self.ready,
+                );
             }
-        }
-    }
-
-    fn sketch_run(&mut self, Range { mut start, end }: Range<Epoch>, log: &mut Log) {
-        while start < end {
-            let next_plan = self.plans.iter().map(|plan| plan.from).find(|from| *from > start);
-            let epochs = start..next_plan.map_or(end, |from| from.min(end));
-            start = epochs.end;
-            let plan = self.plans.at(epochs.start);
-            self.encoder.encode(log, (epochs, plan), (Count::ZERO, |all| all), &mut self.ready);
         }
     }
 

@@ -7,8 +7,9 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr};
 use std::ops::Range;
 
-use floodwall_model::{Class, Count, Epoch, LinkId, Plan, Plans, ShardId};
+use floodwall_model::{Class, Count, EVERYWHERE, Epoch, LinkId, Plan, Plans, ShardId};
 use foldhash::HashMap;
+use ipnet::IpNet;
 
 use crate::encoder::Encode;
 use crate::held::Held;
@@ -124,6 +125,11 @@ pub(crate) struct LinkEncoder {
     shards: (Option<(u64, ShardId)>, Vec<Option<ShardId>>),
 }
 
+/// All that the links' sketches depend on.
+fn read_of(plan: &Plan) -> (u64, ShardId) {
+    (plan.policy.exporters.routers.digest(), plan.shards)
+}
+
 impl LinkEncoder {
     fn number(&mut self, id: LinkId) -> u32 {
         *self.numbers.entry(id).or_insert_with(|| {
@@ -134,7 +140,7 @@ impl LinkEncoder {
     }
 
     fn follow(&mut self, plan: &Plan) {
-        let read = Some((plan.policy.exporters.routers.digest(), plan.shards));
+        let read = Some(read_of(plan));
         if self.shards.0 == read {
             return;
         }
@@ -178,5 +184,9 @@ impl Encode for LinkEncoder {
         }
         self.sums.clear();
         Count::ZERO
+    }
+
+    fn changed(&self, earlier: &Plan, later: &Plan) -> Vec<IpNet> {
+        if read_of(earlier) == read_of(later) { Vec::new() } else { EVERYWHERE.into() }
     }
 }

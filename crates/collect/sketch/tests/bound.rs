@@ -219,6 +219,71 @@ fn a_rate_is_cut_where_a_plan_begins() {
 }
 
 #[test]
+fn long_flows_keep_their_rows_shards_and_bounds_while_the_plan_changes_every_second() {
+    let prefixes = [
+        "10.0.0.0/18",
+        "10.0.0.64/28",
+        "10.0.1.9/32",
+        "10.0.8.0/22",
+        "10.0.9.0/24",
+        "3fff::/40",
+        "3fff::/56",
+    ];
+    let all = plan(prefixes, 3);
+    for seed in 0..12 {
+        let (mut rng, mut plans) = (StdRng::seed_from_u64(seed), Plans::new(all.clone()));
+        for second in 1..16 {
+            let mut next =
+                Plan { version: 1 + second as u64, from: START + second, ..Plan::clone(plans.newest()) };
+            let row =
+                all.customers.rows().entries().nth(rng.random_range(0..prefixes.len())).unwrap().to_row();
+            match rng.random_range(0..12) {
+                0 => next.shards += 1,
+                1 => next = Plan::clone(&with_every_row_cut(&next)),
+                2..8 => {}
+                _ => {
+                    let is_new = next.customers.rows().get(row.prefix).is_none();
+                    next.change_rows([(row.prefix, is_new.then_some(row))].into_iter().collect());
+                }
+            }
+            plans.push(next.into());
+        }
+        let (mut sketcher, mut rates) = (Sketcher::new(plans.clone()), BTreeMap::<IpAddr, u64>::new());
+        for _ in 0..3000 {
+            let (subnet, last) = (rng.random_range(0..12), rng.random());
+            let v6 = IpAddr::from([0x3fff, 0, u16::from(subnet / 6), u16::from(last) << 2, 0, 0, 0, 1]);
+            let host = if rng.random_bool(0.8) { [10, 0, subnet, last].into() } else { v6 };
+            let rate = if last == 70 && seed % 2 == 0 { 1 << 22 } else { rng.random_range(1..1000) };
+            sketcher.add(&sample(host, Time::start_of(START), Time::start_of(START + 16), 16 * rate, 0));
+            *rates.entry(host).or_default() += rate;
+        }
+        let sketches = sketcher.take_all();
+        for epoch in START..START + 16 {
+            let (plan, mut by_row, mut by_shard) = (plans.at(epoch), BTreeMap::new(), BTreeMap::new());
+            for (host, rate) in &rates {
+                let Some(row) = plan.customers.row_around((*host).into()) else { continue };
+                *by_row.entry(Key::Network(row.prefix)).or_default() += rate;
+                *by_shard.entry(plan.shard_for((*host).into()).unwrap()).or_insert(0) += rate;
+            }
+            let found = answer(plan, &sketches, epoch, &rows(By::Prefix)).rows.into_iter();
+            let found = found.map(|(key, bounds)| (key, bounds.upper.packets));
+            assert_eq!(found.collect::<BTreeMap<_, _>>(), by_row, "seed {seed}, window {epoch}");
+            let hosts = BTreeMap::from_iter(answer(plan, &sketches, epoch, &rows(By::Host)).rows);
+            let slack = by_row.values().sum::<u64>() / 1000;
+            for (host, rate) in rates.iter().filter(|(host, _)| plan.customers.owner(**host).is_some()) {
+                let upper = hosts.get(&Key::Host(*host)).map_or(slack, |it| it.upper.packets);
+                assert!((*rate..=rate + slack).contains(&upper), "{host} in seed {seed}, window {epoch}");
+            }
+            for (shard, sketch) in sketches.iter().filter(|(_, it)| it.epochs.contains(&epoch)) {
+                assert!(sketch.is_sound() && sketch.plan == plan.version);
+                *by_shard.entry(*shard).or_default() -= sketch.total.packets;
+            }
+            assert!(by_shard.values().all(|left| *left == 0));
+        }
+    }
+}
+
+#[test]
 fn a_spray_over_more_subnets_than_are_kept_apart_keeps_the_bound() {
     let plan = plan(["3fff::/24"], 1);
     let (mut sketcher, at) = (Sketcher::new(Plans::new(plan.clone())), Time::start_of(START));

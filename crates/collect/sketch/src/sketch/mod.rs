@@ -119,6 +119,12 @@ impl Sketch {
         Writer::default().finish(epochs, plan).with_links(Some(links.into()))
     }
 
+    /// The same counts, for other windows under another plan.
+    pub(crate) fn repeated(&self, epochs: Range<Epoch>, plan: u64) -> Self {
+        let sketch = Self { epochs, plan, ..self.clone() };
+        Self { checksum: sketch.hash(), ..sketch }
+    }
+
     fn with_links(mut self, links: Option<Box<LinkCounts>>) -> Self {
         if links.is_some() {
             self.links = links;
