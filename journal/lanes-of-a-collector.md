@@ -46,6 +46,6 @@ Three more changes have not been timed. The sketch keeps the routes of recent pl
 | the sketch | 45 | A sort and a pass for each second. |
 | placing and filtering | 25 | |
 
-The first and the third are instructions on one record at a time. They would fall by much only if the decoder gave columns, so that eight records could share each instruction. With flow caches, long flows add about 55 ns in the sketch's runs, and their parts add to the totals. A run is also cut at every new plan, so with a plan each second it is sketched and sent once for each of its seconds.
+The first and the third are instructions on one record at a time. They would fall by much only if the decoder gave columns, so that eight records could share each instruction. With flow caches, long flows add about 55 ns in the sketch's runs, and their parts add to the totals. A run is also cut at every new plan, so with a plan each second it is [sent once for each of its seconds](what-is-left-of-a-collector.md).
 
 One difference is unexplained. In that run on real processes a replica got 0.09 sums a record where it had got 0.02, and took 188 MiB where it had taken 135. That is about what the load's one carpet would send as exact sums, as a blocked carpet should unless a replica has been behind. The collector's profile agrees, and shows totals in use for the other floods. Why the older program sent fewer in three runs was not traced. Its replicas may have been behind on their three crowded cores.
