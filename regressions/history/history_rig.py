@@ -154,7 +154,7 @@ class Cluster(load_rig.Cluster):
                 "chain arrived { type filter hook input priority 0; meta l4proto udp accept\n" + "\n".join(drops) + "\n}\n}\n")
         subprocess.run(["nft", "-f", "-"], input=text, text=True, check=True)
 
-    def call(self, name, method, path, body=None, token=None, timeout=15):
+    def call(self, name, method, path, body=None, token=None, timeout=15, key=None):
         """(status, answer). The status is -1 if the request was never sent, and 0 if no answer came."""
         connection = http.client.HTTPConnection(*self.address(name), timeout=timeout)
         try:
@@ -163,7 +163,7 @@ class Cluster(load_rig.Cluster):
             except OSError as error:
                 return -1, repr(error)
             connection.request(method, "/api/v1" + path, None if body is None else json.dumps(body),
-                               {"Authorization": "Bearer " + (token or self.token), "Content-Type": "application/json"})
+                               {"Authorization": "Bearer " + (token or self.token), "Content-Type": "application/json"} | ({"Idempotency-Key": key} if key else {}))
             reply = connection.getresponse()
             text = reply.read().decode()
             return reply.status, json.loads(text) if text[:1] == "{" else text

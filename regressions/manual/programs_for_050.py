@@ -167,7 +167,9 @@ def offers(program):
         found = {it for name, (code, answer) in answers.items() for it in fields(answer, name + ": ") | {f"{name} gives {code}"}}
         for path, methods in cluster.get("/openapi.json")["paths"].items():
             found |= {f"{method} {path} takes {it['name']}" for method in methods for it in [{"name": "it"}, *methods[method].get("parameters", [])]}
-        metrics = {name for node in cluster.nodes for name in re.findall(r"(?m)^# TYPE (\w+ \w+)", cluster.ask(node, "/metrics")[1])}
+        # The type `info` is a gauge whose samples' name ends in `_info`, so a query finds the same series under either.
+        pages = [re.sub(r"(?m)^(# TYPE \w+) info$", r"\1_info gauge", cluster.ask(node, "/metrics")[1]) for node in cluster.nodes]
+        metrics = {name for page in pages for name in re.findall(r"(?m)^# TYPE (\w+ \w+)", page)}
         return found | metrics | options(cluster.program)
 
 

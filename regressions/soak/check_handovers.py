@@ -81,6 +81,7 @@ class Checker(Tally):
         self.expect(not places, "S7: an audit line that no client asked for", self.run["end"], dict(places))
         # The states, and real-time order.
         states, rules, tokens, version, used = [({}, frozenset(), 0)], {}, set(), 0, set()
+        changed_in = collections.Counter()
         for entry in log:
             number, action, at = entry["number"], entry["action"], entry["at"] / 1000
             self.expect(entry["by"] in tokens or not entry["by"].startswith("t"), "S5: a revoked token changed something", at, entry)
@@ -93,14 +94,18 @@ class Checker(Tally):
                 used.add(rule_id)
                 if action == "block":
                     kept = old[1] if old and number in authors and not authors[number]["body"]["replace"] else frozenset()
-                    rules[target] = (rule_id, kept.union(entry["subject"].split(": ")[1].split()[0].rstrip(",").split(",")))
+                    rules[target] = (rule_id, kept.union(entry["subject"].split(": ")[1].split()[0].rstrip(",;").split(",")))
             elif action == "add-token":
                 tokens.add(entry["subject"].split()[0])
             elif action == "revoke-token":
                 tokens.discard(entry["subject"])
             else:
                 new = int(entry["subject"].split(":")[0].split()[1])
-                self.expect(new == version + 1 and (number not in authors or authors[number]["based_on"] == version), "G7 A12: a stale plan was taken", at, entry)
+                # A change of one customer is stale only if that customer has changed. No two clients' customers share a prefix.
+                author = authors.get(number)
+                least = max(changed_in[author["name"]], changed_in[None]) if author and action == "set-customer" else version
+                changed_in[author and author["name"]] = new
+                self.expect(new == version + 1 and (not author or least <= author["based_on"] <= version), "G7 A12: a stale plan was taken", at, entry)
                 self.expect(action != "start" or number == 1, "G7: a restart replaced the plan", at, entry)
                 version = new
             states.append((rules, frozenset(tokens), version))

@@ -235,13 +235,13 @@ def clients(cluster, folder, seed, floods, begin, end, group):
             now = ask(rng, "customer", "GET", "/customers/" + name, name=name)
             if now:
                 rows = [{"prefix": prefix, "host_pps": LIMIT, "subnet_pps": 20 * LIMIT, "prefix_pps": value} for prefix in prefixes]
-                ask(rng, "set-plan", "PUT", "/customers/" + name, {"based_on": now["based_on"], "rows": rows}, value=value, based_on=now["based_on"])
+                ask(rng, "set-plan", "PUT", "/customers/" + name, {"based_on": now["based_on"], "rows": rows}, value=value, name=name, based_on=now["based_on"])
         else:
             now = ask(rng, "plan", "GET", "/plans/current")
             if now:
                 lines = [line for line in now["customers"].splitlines() if not line.startswith(name + ",")]
                 text = "\n".join(lines + [f"{name},{prefix},{LIMIT},{20 * LIMIT},{value}" for prefix in prefixes]) + "\n"
-                ask(rng, "set-plan", "POST", "/reload", {"customers": text, "based_on": now["version"]}, value=value, based_on=now["version"])
+                ask(rng, "set-plan", "POST", "/reload", {"customers": text, "based_on": now["version"]}, value=value, name=name, based_on=now["version"])
         return 12
 
     followed = [0]

@@ -42,6 +42,11 @@ def stale_read(lines):
     reads[-1].update(copy.deepcopy(reads[0]))
 
 
+def stale_change(lines: list[dict]) -> None:
+    for call in (it for it in lines if it["op"] == "set-plan" and it["path"].startswith("/customers/")):
+        call["based_on"] = 1
+
+
 def dead_token(lines):
     for call in (it for it in lines if it["op"] == "whoami" and it["code"] == 401):
         call["code"] = 200
@@ -105,6 +110,7 @@ def stray_route(lines: list[dict]) -> None:
 SPOILS = [(wrong_window, "clients-traffic", "a complete total is not the truth"),
           (unsaved_minute, "clients-traffic", "a saved minute is unsaved"), (lost_write, "clients-ledger", "an acknowledged write is lost"),
           (stale_read, "clients-ledger", "a read of tokens is old"), (dead_token, "clients-ledger", "expired token was taken"),
+          (stale_change, "clients-ledger", "a stale plan was taken"),
           (false_filter, "edges", "a false filter"), (leaked_name, "clients-traffic", "what it must withhold"), (lost_event, "hook", "out of order or missing"),
           (lost_first_attack, "clients-ledger", "an attack's record is gone"), (wrong_first_attacks, "clients-ledger", "more drops than the edges reported"),
           (wrong_protocol, "clients-ledger", "the wrong protocols"),

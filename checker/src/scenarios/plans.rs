@@ -127,19 +127,13 @@ pub(super) fn first_week(setting: &Setting) -> Result<Report> {
     let holds = findings.map(|finding| &finding["target"]).eq([&json!(victim)]);
     run.expect(holds, "a preview lists what would be blocked now, and nothing else", &preview);
     let version = run.get("controller-0", "/api/v1/plans").1["version"].clone();
-    let codes = [1, 2].map(|nth| {
+    let codes = [(1, "by-controller-1"), (2, "by-controller-1"), (0, "another")].map(|(nth, customer)| {
         let rows = json!({ "based_on": version, "rows": [{ "prefix": format!("100.64.{nth}.0/24") }] });
-        run.call(
-            &format!("controller-{nth}"),
-            "PUT",
-            &format!("/api/v1/customers/by-controller-{nth}"),
-            Some(rows),
-        )
-        .0
+        run.call(&format!("controller-{nth}"), "PUT", &format!("/api/v1/customers/{customer}"), Some(rows)).0
     });
     run.expect(
-        codes == [200, 409],
-        "of two changes based on one plan, the second is refused",
+        codes == [200, 409, 200],
+        "of changes based on one plan, only a second of the same customer is refused",
         format!("{codes:?}"),
     );
     run.at(23.0).operate("plan pull")?;

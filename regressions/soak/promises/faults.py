@@ -9,7 +9,7 @@ from .tally import ZERO
 class Faults(Record):
     def is_owed(self, flood, edge, at):
         heard = [n for n in flood["routers"] if any(not self.faults_in(at - 1, at + 3, f"collector-{it}", linger=3) for it in ROUTERS[n][1])
-                 and not (flood["hidden"] and self.keeps_ended_filter(f"enforcer-{n % 3}", flood["targets"], at, at + 3))]
+                 and not (flood["hidden"] and self.keeps_ended_filter(self.edge_of(n), flood["targets"], at, at + 3))]
         return (self.sent_pps(flood, at) * len(heard) / len(flood["routers"]) >= 2 * flood["limit"] and (flood["kind"] != "total" or len(heard) == len(flood["routers"]))
                 and not self.has_lost_majority(at - 1, at + 3, "controller", *SHARDS) and not self.faults_in(at - 1, at + 3, edge, linger=3) and not self.is_paused(at - 3, at + 3)
                 and not any(when - 3 < at < when + 13 for when, _ in self.suppressions[flood["target"]]))

@@ -128,7 +128,7 @@ class Floods(Record):
                     start = b if a - 3 < start < b else start
                 heard = [n for n in flood["routers"] if not self.faults_in(start - 1, start + 3, f"router-{n}", linger=6)
                          and any(not self.faults_in(start - 1, start + 3, f"collector-{it}", linger=3) for it in ROUTERS[n][1])
-                         and not (flood["hidden"] and self.keeps_ended_filter(f"enforcer-{n % 3}", targets, start, start + 3))]
+                         and not (flood["hidden"] and self.keeps_ended_filter(self.edge_of(n), targets, start, start + 3))]
                 is_owed = (end - start >= 2 + self.is_meddled_with(flood, flood["target"]) and self.sent_pps(flood, start) * len(heard) / len(flood["routers"]) >= 2 * flood["limit"]
                            and (flood["kind"] != "total" or len(heard) == len(flood["routers"])) and not self.has_lost_majority(start - 1, start + 3, "controller", *SHARDS))
                 self.starved += self.sent_pps(flood, start) < flood["pps"]

@@ -67,7 +67,7 @@ class Ledger(Record):
         self.expect(not places, "S7: an audit line that no client asked for", end, dict(places))
         # A state is the orders {target: (rule, {port: end})}, the tokens and drains {name: end}, and the plan's version.
         states, rules, tokens, drains, version, revisions = [({}, {}, {}, 0)], {}, {}, {}, 0, {}
-        listed_at = collections.defaultdict(list)
+        listed_at, changed_in = collections.defaultdict(list), collections.Counter()
         for call in self.ok("rules"):
             for rule in call["answer"]["rules"]:
                 listed_at[rule["id"], rule["revision"]].append(call["got"])
@@ -110,7 +110,10 @@ class Ledger(Record):
                     pause[1] = min(pause[1], at)
             else:
                 new = int(entry["subject"].split(":")[0].split()[1])
-                self.expect(new == version + 1 and (not author or author["based_on"] in (None, version)), "G7 A12: a stale plan was taken", at, entry)
+                # A change of one customer is stale only if that customer has changed. No two clients' customers share a prefix.
+                least = max(changed_in[author["name"]], changed_in[None]) if author and action == "set-customer" else version
+                changed_in[author and author["name"]] = new
+                self.expect(new == version + 1 and (not author or author["based_on"] is None or least <= author["based_on"] <= version), "G7 A12: a stale plan was taken", at, entry)
                 self.expect(action != "start" or number == 1, "G7: a restart replaced the plan", at, entry)
                 if author and version in self.plan_texts:
                     wanted = {row for row in rows(version) if row[0] != author["name"]} | {(author["name"], it) for it in author["prefixes"]}

@@ -9,7 +9,7 @@ from .tally import ZERO, Tally, load
 LIMIT, TOTAL = 100_000, 300_000
 PROTOCOLS = {"tcp": 6, "udp": 17, "icmp": 1, "gre": 47}
 FLAGS = {"fin": 1, "syn": 2, "rst": 4, "psh": 8, "ack": 16, "urg": 32}
-# Each router's format and collectors. Router n is behind edge n % 3.
+# Each router's format and collectors.
 ROUTERS = [("ipfix", [0]), ("v5", [1]), ("v9", [2]), ("sflow", [0]), ("ipfix", [1, 2]), ("v9", [2, 0]), ("sflow", [0, 1]), ("v5", [1, 2])]
 SHARDS, RESTARTS = ("aggregator0", "aggregator1"), ("kill", "term", "old", "empty")
 # Hosts with steady traffic, whose limit a client moves above it and to 0.4 times it.
@@ -73,6 +73,9 @@ class Record(Tally):
             for target in flood["targets"] if "is_second" not in flood else ():
                 self.by_target.setdefault(target, []).append(flood)
         self.last_fault = max((fault["healthy"] for fault in self.faults), default=0)
+
+    def edge_of(self, router: int) -> str:
+        return f"enforcer-{router % self.run.get('edges', 3)}"
 
     def flood_at(self, target, at):
         """A target's latest flood to have begun, or else its first. It is empty if the target has none."""
