@@ -6,7 +6,7 @@ use floodwall_flow::Format;
 
 use crate::detector::{blocked_at, evidence};
 use crate::mix::Dice;
-use crate::mixes::{check_three_quarters, check_two_seconds, play_all};
+use crate::mixes::{check_one_second, check_three_quarters, check_two_seconds, play_all};
 use crate::rig::{Rig, Router};
 use crate::wire::{Head, Item, encode};
 
@@ -130,9 +130,33 @@ fn a_long_stall_whose_uptime_stands_still_blocks_nobody_though_its_backlog_rushe
     assert_spared(&[4_869, 6_583, 6_732, 13_939, 15_838].map(|seed| 890_000_000 + seed), false);
 }
 
+/// A path drains in each of these stalls or in its backlog, and hides some or all of its silence.
+#[test]
+fn an_uptime_that_stands_still_in_a_stall_that_a_path_masks_blocks_nobody() {
+    let seeds = [5_020, 7_406, 9_960, 10_894, 13_507, 14_449, 14_621];
+    assert_spared(&seeds.map(|seed| 900_000_000 + seed), false);
+}
+
+/// In the first three, two stalls leave a backlog of over four seconds. In the others, a path is flushed in the stall.
+#[test]
+#[should_panic = "blocked at"]
+fn known_issue_an_uptime_that_stands_still_among_other_faults_blocks_nobody() {
+    assert_spared(&[5_633, 7_418, 10_166, 4_983, 35_911].map(|seed| 900_000_000 + seed), false);
+}
+
 #[test]
 fn a_flood_that_begins_just_before_a_silence_is_no_backlog() {
     let dice = &mut Dice::new(820_000_288);
     dice.format = Some(Format::Sflow);
     assert_eq!(check_two_seconds(dice), Ok(()));
+}
+
+/// Its uptime is not known to be fine in its first datagrams. These bursts come a few seconds later.
+#[test]
+fn a_steady_agents_start_masks_no_stall() {
+    for seed in [910_000_332, 910_001_930] {
+        let dice = &mut Dice::new(seed);
+        dice.format = Some(Format::Sflow);
+        assert_eq!(check_one_second(dice), Ok(()));
+    }
 }
