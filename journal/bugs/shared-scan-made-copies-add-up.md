@@ -43,4 +43,19 @@ An sFlow agent that follows another router through one list of senders, 300 ms l
 
 Copies whose senders have taken turns from the start add up for as long as they do. They send the bytes of two routers that carry those senders, whose flood is owed a block. `a_copy_with_another_address_and_format_and_no_times_equals_a_second_router_with_the_same_senders` compares them.
 
-Order cannot tell a second router with the same few senders from a filtered copy if it has under about a fifth of the first one's records, or if one of the two loses over a few datagrams in a hundred, which makes the evidence slow. They then count once, in partial windows.
+## Former copies that are unequal or lossy
+
+It was first only reasoned that order cannot tell a small or lossy second router from a filtered copy. `former_copies` in `replays.rs` shows it, with 17 senders and a first router at 0.99 times the limit. It also showed a worse case. Copies that had never been filtered shared series, and such a link was kept for 1,200 clues while either lost datagrams, whatever their order said. The trial of order allows for loss itself, so a link that has failed it now lapses as any other does.
+
+| after they part | blocked after, before | now |
+| --- | --- | --- |
+| Both carry as much, and the first loses 3% of its datagrams. | 33 s | 6.9 s |
+| The same with 10%. | not in 51 s | 14 s |
+| Both lose 10%. | 34 s | 15 s |
+| Either loses 20%. | not in 51 s | not in 51 s |
+| The second has always had a fifth of the records. | 9.0 s | not affected |
+| It has always had a sixth, an eighth or a twelfth. | not in 51 s | not affected |
+
+With 40 senders, a twelfth is told apart in 24 s. The cases that remain count once or less than twice, in partial windows, and each kind has a `known_issue_former_copies` test.
+
+A passage that may lack some records was considered for loss. At 20%, half of all true passages would lack up to 10 of 24 records, and among 17 senders chance probably matches as many. It was not built. Nor can a longer passage help a small router, since its records are in the other's by chance once that has about as many times more as there are senders.
