@@ -29,9 +29,10 @@ const MOST_MISJUDGED: usize = 4;
 /// The first goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Turn {
-    /// A single flood's, an operator's, or one that the plan demands. The newest goes first, since a crowd ahead of it is
-    /// another customer's.
+    /// A single flood's, or an operator's. The newest goes first, since a crowd ahead of it is another customer's.
     Urgent(Reverse<u64>),
+    /// The plan demands it. One plan can demand thousands, which no single flood may wait for.
+    Demanded(Reverse<u64>),
     Block(u64),
     End,
     /// A wider filter does the same to that traffic, so the change lets nothing through and stops nothing.
@@ -189,7 +190,8 @@ impl Queue {
         let changes_spared =
             held.zip(waiting.filter.as_ref()).is_some_and(|(old, new)| old.except != new.except);
         if changes_spared || held.is_some_and(|it| guard.correct(it) != Ok(None)) {
-            return Turn::Urgent(Reverse(waiting.order));
+            let turn = if waiting.is_urgent { Turn::Urgent } else { Turn::Demanded };
+            return turn(Reverse(waiting.order));
         }
         let both = || waiting.filter.iter().chain(held);
         let classes = both().map(|it| it.touched()).reduce(|new, old| new | old).unwrap_or_default();

@@ -101,6 +101,18 @@ async fn a_new_never_block_range_is_spared_ahead_of_a_storm() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_single_flood_waits_for_the_many_ends_that_a_never_block_range_demands() {
+    let mut rig = paced().await;
+    rig.install(2, &subnets(2..127)).await;
+    hosts(200..205).into_iter().for_each(|host| rig.push(2, 0, host));
+    wait_ms(10).await;
+    rig.replan(|policy| policy.never_block = [net("10.0.0.0/17")].into_iter().collect());
+    wait_ms(150).await;
+    assert!(hosts(200..205).iter().all(|it| rig.targets().contains(&it.target.to_string())));
+    until(5, || rig.targets().len()).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_storm_that_returns_loses_only_the_covers_that_went_before_its_first_proof() {
     let rig = paced().await;
     rig.install(2, &subnets(100..200)).await;
