@@ -61,10 +61,53 @@ These are from seed 900,000,000 on, and only the first and fourth rows guided a 
 | `agents`, of 2,000 | 26 | 26 |
 | `three_quarters:sflow:frozen`, of 16,000 | not run | **16** |
 
+## Stalls that another fault masks
+
+Sixteen in 16,000 is not under 1 in 1,000. In most of them a path drained during the stall, and filled its silence. Nothing is then left of the stall but its backlog. In others the caution ended while the backlog was still inside a span.
+
+[Caution for any surplus that begins in a drain](../experiments/masked-stalls.patch) spared 7 of those 16. But it made 30 lasting floods in 2,000 late in place of 14, and missed a pinned flood of two seconds.
+
+The rule that was kept (`queue/masked.rs`) does not ask which fault it was. A frozen stall moves the arrivals away from the stamps, and a drain moves them back. So a surplus that begins within 300 ms of any such shift may be a backlog. It has twice the time that it would fill as caution, but no more than the shift's range, for four times that range.
+
+The versions were tried on the 124 mixes of 48,000 from seed 900,000,000 that came within 7% of the limit, of which 32 crossed it. They are those with a stall, another fault and at least 200 samples a second.
+
+| version | crossed, of 32 | lasting floods late, of 2,000 | of 5,000 |
+| --- | --- | --- | --- |
+| before | 32 | 14 | 21 |
+| any surplus within 1.5 s, with caution that fades | 11 | 23 | |
+| the same with a bar of 1.3 times the pace, and not 1.15 | 14 | 21 | |
+| within 300 ms, and not after a step ahead | 17 | 15 | |
+| and caution that is held | 12 | 17 | |
+| and less what one host has beyond its share | 12 | 15 | 30 |
+| without that, but counting only new surplus, until the pace has been kept | 13 | 14 | 23 |
+| and bounded by the range of the shift, and not the sum of its moves | 14 | | |
+
+The test of hosts' shares looked good on the first 2,000 floods, and the next 3,000 showed that it had only hidden a mistake. The count of surplus ran all the time, so what was left of an agent's start or of an earlier stall passed for a new backlog. With that mended, the shares gave nothing and were dropped. The sum of moves would grow without end on a path that always jitters.
+
+Two faults of the kept rule were found by other checks. A steady agent's first fine uptime passed for a shift, which missed 2 of 2,000 bursts and made 4 of 2,000 floods late. And 1.8 s of caution missed a pinned flood whose first samples had 330 ms of their own, so the most is 1.47 s. Neither mend cost any of the 124.
+
+These seeds guided no change, except that bursts and prompt floods from 910,000,000 showed the first of those faults.
+
+| check | first seed | before | after |
+| --- | --- | --- | --- |
+| `three_quarters:sflow:frozen`, of 16,000, before the limit of 1.47 s | 910,000,000 | 17 | 6 |
+| the same, with it | 930,000,000 | not run | 6 |
+| `lasting:sflow`, of 4,000, before both mends | 910,000,000 | 20 | 21 |
+| `agents`, of 2,000, before both mends | 910,000,000 | the same 25 fail | 25 |
+| `two_seconds:sflow`, of 4,000 | 930,000,000 | not run | 0 |
+| `two_seconds:sflow:close`, of 4,000 | 930,000,000 | the same 3 fail | 3 |
+| `three_quarters:single`, `three_quarters:sflow:frozen:stall`, `nine_tenths`, `windows:single`, `burst:sflow` and `prompt:sflow`, of 2,000 each | 930,000,000 | not run | 0 |
+
+So the price is a few lasting floods that begin near a shift. An independent check had 11 of 1,300 late in place of 9, and the two new ones were 380 and 800 ms overdue.
+
 ## What remains
 
-Sixteen in 16,000 is not under 1 in 1,000, so this is still open. In most of them a path drains during the stall, and fills its silence. Nothing is then left of the stall but its backlog.
+The rate is within what is allowed for several disturbances at once, and `known_issue_an_uptime_that_stands_still_among_other_faults` holds five of the seeds that are still blocked. They are of three kinds.
 
-[Caution for any surplus that begins in a drain](../experiments/masked-stalls.patch) spared 7 of those 16, and 6 of the 10 older ones. But it made 30 lasting floods in 2,000 late in place of 14, and missed a pinned flood of two seconds, so it is not in the product. It also counted the swings of other traffic as a backlog. A higher bar for the surplus has not been tried.
+- Stalls in a row leave a backlog of over about three seconds. It crosses the limit even with all the caution that a flood of two seconds bears.
+- A path is flushed in the stall, and makes up for nearly all of it. The agent then looks steady, or the shift is far shorter than the stall.
+- A slow drain goes on for over ten seconds, and other traffic that pauses bunches the victim's samples.
 
-One of the 16, seed 900013251, has no stall at all, but a step back in a slower path.
+Seed 900013251 has no stall at all, but a step back in a slower path.
+
+The three floods that `two_seconds:sflow:close` misses are owed a block, and were missed before this rule too. They have not been traced. `known_issue_a_flood_of_two_seconds_is_blocked_in_an_agents_close_delays` holds them.

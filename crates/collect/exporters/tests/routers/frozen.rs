@@ -160,3 +160,16 @@ fn a_steady_agents_start_masks_no_stall() {
         assert_eq!(check_one_second(dice), Ok(()));
     }
 }
+
+/// Each begins in two queues, or as a slower path is flushed.
+#[test]
+#[should_panic = "3 were missed"]
+fn known_issue_a_flood_of_two_seconds_is_blocked_in_an_agents_close_delays() {
+    let is_missed = |seed: &i64| {
+        let dice = &mut Dice::new(*seed);
+        (dice.format, dice.is_close) = (Some(Format::Sflow), true);
+        check_two_seconds(dice).is_err()
+    };
+    let missed = [930_000_024, 930_003_258, 930_003_978].into_iter().filter(is_missed).count();
+    assert!(missed == 0, "{missed} were missed");
+}
