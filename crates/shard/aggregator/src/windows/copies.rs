@@ -122,6 +122,7 @@ impl Windows {
             (own.copied, own.total) = (theirs.copied, theirs.total);
             if copy.complete {
                 (own.status, own.edition) = (Status::Complete, copy.edition);
+                own.lacks.clear();
                 own.back((Backing::Replicated, copy.edition));
             } else if copy.settled && has_restarted {
                 // Its earlier life may have shown it so.
@@ -143,4 +144,24 @@ fn lacks_nothing_of(copy: &Window, own: &Window) -> bool {
             .map_or(Count::ZERO, |held| held.merged + held.of_links + held.left_out)
     };
     own.contributions.iter().all(|(stream, _)| had(own, stream).within(had(copy, stream)))
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::{Instant, Plan, Plans, Policy, Time};
+
+    use super::*;
+
+    #[test]
+    fn a_window_lacks_nothing_from_the_moment_that_a_complete_copy_takes_its_place() {
+        let (customers, members) = (Vec::new().into(), Vec::new().into());
+        let plan = Plan { version: 1, from: 0, customers, shards: 1, members, policy: Policy::default() };
+        let now = Now { instant: Instant(0), time: Time::start_of(1_000) };
+        let mut windows = Windows::new(&Plans::new(plan.into()), now);
+        windows.open(990, now).unwrap().lacks.push(Lack::Short(0));
+        let (streams, sources) = Default::default();
+        let copy = WindowCopy { complete: true, settled: true, revised: false, edition: 0, streams, sources };
+        assert!(windows.adopt(990, (copy, Sketch::default()), (false, false), &mut Streams::default(), now));
+        assert_eq!(windows.ledgers[&990].shown_lacks(Status::Complete), []);
+    }
 }
