@@ -12,6 +12,8 @@ Those looks drop much of a service [only on proof](mimics-and-first-filters.md).
 
 The first form kept a weaker test, against 0.55 times the limit, for ten seconds. By calculation that takes a new service at 0.85, so it now lasts 3 s. The price is that a second vector at 1.3 times the limit takes as long as a first one would.
 
+That is also why the benchmark's median leak at a new vector rose from about 340 ms in 0.7.0 to 510 ms, with b10bc73c. Its floods change every 8 s, so each new vector used to meet the weaker test. In the simulator, putting only the ten seconds back took the median of about 190 such leaks from 483 to 408 ms, and the collateral from 1.3% to 1.5%. The rest of the gap was not traced, and is probably the burden of proof for dear matches. A vector at twice the limit needs 500 ms to cross it, and a service that begins 3 s after a choice must be spared. So the time was not won back.
+
 ## Looking again at what a rule hits
 
 Collectors soon stop sending what a rule hits. After a shortage of time, a replica asked for one description and had 600 ms in which to narrow on it. With fixed looks that failed for one seed after another, for three reasons. The wait for the description was 400 ms of those 600. It held only one in eight of the specimens, which was 20 to 60. And a second request within a second got no new answer.

@@ -35,6 +35,33 @@ The burden does not apply while a collector is away. With it, a flood in the sim
 
 An independent check found a way around the burden. Beside a vector of another class, such as a reflection, the service's class joins the rule for its rise alone, and the search took that for a proof. At the protected load 21 of 300 runs lost over a twentieth of a name server, and one lost 88%. Now only a proof counts as one, and the match that completes a class may not be dear. None of 420 runs is hit.
 
+## A quiet service seems spared by luck
+
+At half the carrier, one flood of 2,109 at twice its limit was stopped after 6.3 s. It began 0.3 s before the leader died, so a lost crossing was the first guess. That was wrong. The seed shows that all of it imitated a game server at a fortieth of its limit, at a worth of 527. Of 1,000 such floods in the simulator, 4 took over 3 s with no fault at all, and up to 6.5 s.
+
+Such a service has a dozen usual samples. A search fitted ranges between them, such as `src-port 16384-32767` and `53248-65535`, which seemed to cost nothing and hit 45% of flood and service alike. They left 1.1 times the limit. The burden then protected a service that was half dropped already, and took seconds to tell 1.1 from 0.95. 0.7.0 had no burden.
+
+Matches now count as sparing only if the usual samples show that they hit less of the service than of the flood (`fingerprint/src/parting.rs`). That takes a log-likelihood ratio of 4, and 1.5 more for each end of a range. Matches that hit at most 15% of the flood are cheap in any case. Where it is not shown, no burden protects them. And if they seem to leave over half of the limit, they must be sure to leave less than all of it.
+
+The same luck works the other way. Beside a mimic at the protected load, the looks keep adding such ranges, and a quiet service loses traffic for nothing. [Refusing those additions](../experiments/additions-must-show-sparing.patch) was tried too.
+
+`bounds::table_of_quiet_services` has these figures. Its mimics are at twice a limit worth 500, on services at a fiftieth of it. Its protected mimics are at a worth of 100.
+
+| | of 2,000 mimics, over 1, 2 and 3 s | the longest (s) | services hit of 300, at 2, 5, 10 and 20 samples a second |
+| --- | --- | --- | --- |
+| before | 180, 64, 27 | over 8 | 207, 119, 14, 0 |
+| no burden, and additions refused | 45, 5, 1 | 3.2 | 142, 23, 2, 0 |
+| the same, and sure near the limit | 9, 2, 0 | 2.4 | 142, 23, 2, 0 |
+| in use: no burden, and sure near the limit | 5, 2, 0 | 2.4 | 207, 119, 14, 0 |
+
+In shorter runs, lifting the burden alone took mimics of over 1 s from 41 to 4 of 900. A price for each match beside its ranges gained nothing, and was dropped. In the simulator, with the leader killed among them, none of those 1,000 floods now takes over a second, where 25 did with no fault.
+
+An independent check found what refusing additions costs. It played floods of random lengths, a botnet and a mimic together, at twice the limit, on services at up to 0.12 of it. Of 1,200, those over 3 s rose from 4 to 10, while the collateral fell from 15.9% to 12.5%. With the rule in use they are 2, at 16.1%. No block may get slower, so the refusal is only a patch.
+
+**What remains.** Those 2 of 1,200 passed for about 6 s, and have not been traced. A service with five samples a second loses over a twentieth of its packets to a protected mimic in two runs of five, as it did before. The ten-minute profile has more samples than the last seconds, but is read only when those are not calm.
+
+The corpus of thirteen pairs was played at real processes, before the change and with the patch. Its means met their goals in each of the ten runs that were read. Two single pairs miss a goal in some runs of both. On one seed, the first filter for five vectors often lacks their TCP, which is added after 1.05 to 1.26 s where the goal is 1.2. That was slow in 2 of 6 runs of each version. And the SYN flood in IPv6 sometimes gets a filter that drops more than the corpus's judge reads in its `signatures`, probably because `syn` now means all TCP without ACK.
+
 ## Cheap matches
 
 Under 15%, a service's packets used to be traded for a part of the flood that had plainly risen, though harmless matches would leave under the protected load.

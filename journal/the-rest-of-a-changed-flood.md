@@ -130,7 +130,9 @@ These runs had `IN_TIME=1`, on a machine with three times as much work as cores.
 | pmacct's IPFIX, again | 7204 | **1** | 4.25 s |
 | softflowd, again | 1 | **1** | 6.18 s |
 
-The two mimics had taken 6.9 to 26.4 s and 6.7 to 7.2 s. The late one of the 160 new floods has not been traced.
+The two mimics had taken 6.9 to 26.4 s and 6.7 to 7.2 s. The late one of the 160 new floods did not recur in four more runs of `SEED=8103`, whose slowest floods took 1.6 to 1.8 s, so it has not been traced.
+
+Of 120 further floods, one was late: the first on 198.18.14.7 of `SEED=9103` behind pmacct. It took 3.1 to 6.2 s in 10 of 10 runs of a debug build, and in 8 of 10 with the patch by which [matches must show that they spare](mimics-and-first-filters.md#a-quiet-service-seems-spared-by-luck). Three other floods of that seed were late in some runs. The first filter takes two thirds of it by their source port. The rest is SYNs and resets to the service's port, which leave about 1.17 times the limit. The match that stops them takes the service's SYNs too, so it probably waits for the burden of proof, as a mimic does. That has not been mended.
 
 ## First matches at a worth of 20
 

@@ -353,6 +353,43 @@ fn a_mimic_a_fifth_over_the_limit_is_stopped_in_three_seconds_or_within_one_of_i
     assert!(late <= 4, "{late} of 40");
 }
 
+/// For how long twice the limit passes that all imitates a service at a fiftieth of that limit. It is told to a fifth of a second.
+fn mimic_of_a_quiet_service_ms(seed: u64) -> i64 {
+    let services = [
+        vec![udp(0.95, HIGH, 7777, 56..=220), udp(0.05, HIGH, 7777, 221..=1200)],
+        vec![udp(0.9, HIGH, 53, 60..=110), udp(0.1, HIGH, 53, 111..=160)],
+    ];
+    let service = services[seed as usize % 2].clone();
+    let mut trial = Trial::lasting((500, seed), (service.clone(), 0.02), (service, 2.0), 8000);
+    let stopped = (ONSET + 600..ONSET + 8000).step_by(200).find(|ms| {
+        trial.shard.play_until(*ms);
+        trial.is_stopped(*ms)
+    });
+    stopped.map_or(8000, |ms| ms - ONSET)
+}
+
+/// Ranges that fit between the service's few samples seem to spare it, and may leave just over the limit.
+#[test]
+fn a_flood_that_imitates_a_quiet_service_is_stopped_in_three_seconds() {
+    let late = (0..300).map(|seed| (seed, mimic_of_a_quiet_service_ms(seed))).filter(|(_, ms)| *ms >= 3000);
+    assert_eq!(late.collect_vec(), []);
+}
+
+/// `journal/mimics-and-first-filters.md` has its figures.
+#[test]
+#[ignore = "a measurement"]
+fn table_of_quiet_services() {
+    let all = (1000..3000).map(mimic_of_a_quiet_service_ms).sorted().collect_vec();
+    let over = [1000, 2000, 3000].map(|most| all.iter().filter(|ms| **ms > most).count());
+    println!("of 2,000 mimics, over 1, 2 and 3 s: {over:?}, and the longest {:?}", all.last());
+    for own in [0.02, 0.05, 0.1, 0.2] {
+        println!(
+            "{own}: the service is hit in {} of 300",
+            services_hit(100, (own, protected_load(100.0)), 300)
+        );
+    }
+}
+
 /// How long a mimic keeps its host at some load before the service is dropped, in each of some runs of half a minute.
 fn mimics_ms(worth: u64, load: f64, seeds: std::ops::Range<u64>) -> Vec<Option<i64>> {
     let each = seeds.map(|seed| {

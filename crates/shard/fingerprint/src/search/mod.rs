@@ -13,6 +13,7 @@ pub(crate) use self::sparing::{MOST_LEAK, NOISE};
 use crate::burden::{Burden, CHEAP};
 use crate::cells::{Bits, Cells, Weights};
 use crate::measure::Measure;
+use crate::parting::Parting;
 use crate::terms::{Base, Term, entries};
 use crate::{PLAIN, RISEN, SUPPORT, surprise, unlikeness};
 
@@ -32,6 +33,8 @@ const OPENING: f32 = 10.0;
 const INSURANCE: f32 = 0.05;
 /// Matches that leave this part of a proved flood have not answered it.
 const UNANSWERED: f32 = 0.8;
+/// Matches that seem to leave less than this load are far from the limit, whatever luck has done.
+const MUCH_LEFT: f32 = 0.5;
 /// Two answers whose harm differs by less than this are as cheap as each other.
 const SLIGHT: f32 = 0.03;
 /// The traffic beside a match is taken to have risen by at most one time for so many usual samples.
@@ -184,7 +187,7 @@ impl Search {
             (if self.stops(it, need) { 0.0 } else { self.most_left(it, need) }, self.regret(it))
         };
         let mut tried = tried.into_iter().filter(|it| !it.is_empty()).collect_vec();
-        let cheap = tried.iter().filter(|it| self.harm(it) <= CHEAP && !self.has_failed(it));
+        let cheap = tried.iter().filter(|it| self.is_cheap(it) && !self.has_failed(it));
         if let Some(cheap) = cheap.min_by(|one, other| self.harm(one).total_cmp(&self.harm(other))) {
             let (harm, left) = (self.harm(cheap), self.left_by(cheap));
             tried.retain(|it| {
@@ -198,6 +201,25 @@ impl Search {
         let best =
             ranked.min_by(|(one, _), (other, _)| one.0.total_cmp(&other.0).then(one.1.total_cmp(&other.1)));
         best.map(|(_, matches)| matches).unwrap_or_default()
+    }
+
+    /// Whether some matches hit little of the service, and not only of its samples.
+    fn is_cheap(&self, matches: &[Selector]) -> bool {
+        self.harm(matches) <= CHEAP && !self.parting(matches).may_be_dear()
+    }
+
+    /// Whether some matches leave much of the limit for the sake of a service that they may not spare. They must then be sure.
+    fn is_gamble(&self, matches: &[Selector]) -> bool {
+        self.usual.all.count() > 0
+            && self.likely_left(matches) > MUCH_LEFT
+            && self.parting(matches).may_be_dear()
+    }
+
+    fn parting<'a>(&self, matches: &'a [Selector]) -> Parting<'a> {
+        let ([now, usual], samples) = (self.left_by(matches), self.usual.all.count());
+        let of_usual = (samples - usual.count()) as f32 / samples.max(1) as f32;
+        let of_flood = (1.0 - self.now.loads.sum(now) / self.now.loads.sum(self.now.all)).max(0.0);
+        Parting { matches, of_usual, of_flood, usual_samples: samples as usize }
     }
 
     /// Whether what some matches leave meets the burden.
@@ -380,8 +402,8 @@ impl Search {
     /// fitted around: three that were never drawn, and one for each end of a range.
     fn most_left(&self, matches: &[Selector], need: Need) -> f32 {
         let left = match need {
-            Need::Likely => self.likely_left(matches),
-            Need::Sure => {
+            Need::Likely if !self.is_gamble(matches) => self.likely_left(matches),
+            _ => {
                 let (left, open) = (self.now.left_by(matches), self.now.left_by(&self.kept));
                 let (load, sample) =
                     (self.now.loads.sum(left), self.now.loads.sum(open) / open.count().max(1) as f32);
