@@ -54,6 +54,9 @@ pub(crate) struct Args {
     /// Leave the cluster's folder and logs behind
     #[arg(long)]
     keep: bool,
+    /// End the nodes with SIGTERM and wait for them, so that an instrumented build writes its profile
+    #[arg(long, conflicts_with = "attach")]
+    stop_in_order: bool,
     /// Write the whole result, with every flood's times, to this file
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
@@ -162,6 +165,7 @@ fn record(args: Args) -> Result<(Arc<World>, Recording)> {
         interrupted,
     };
     let recording = run.record(cluster.as_mut())?;
+    cluster.as_mut().filter(|_| args.stop_in_order).map_or(Ok(()), LocalCluster::stop)?;
     Ok((world, recording))
 }
 

@@ -19,6 +19,7 @@ use crate::api::command;
 use crate::{Api, Sizes};
 
 const START_TIMEOUT: Duration = Duration::from_secs(90);
+const STOP_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL: Duration = Duration::from_millis(25);
 const PORTS_A_NODE: u32 = 4;
 /// Tells a node to end when the thread that started it does.
@@ -114,6 +115,22 @@ impl LocalCluster {
             }
         }
         Ok(began.elapsed())
+    }
+
+    /// Tells every node to end, and fails unless each exits with success.
+    pub fn stop(&mut self) -> Result<()> {
+        let began = Instant::now();
+        self.children.keys().try_for_each(|name| self.signal(name, Signal::SIGTERM))?;
+        for (name, child) in &mut self.children {
+            while child.try_wait()?.is_none() {
+                ensure!(began.elapsed() < STOP_TIMEOUT, "{name} does not stop");
+                sleep(POLL);
+            }
+            let status = child.wait()?;
+            ensure!(status.success(), "{name} did not stop in order ({status})");
+        }
+        self.children.clear();
+        Ok(())
     }
 
     pub(crate) fn spawn(&mut self, name: &str) -> Result<()> {
