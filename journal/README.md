@@ -57,6 +57,7 @@ the sketch. The files follow the data's path.
 - [Old records on a shelf](old-records-on-a-shelf.md)
 - [The lanes of a collector](lanes-of-a-collector.md)
 - [One collector on several cores](a-line-of-stages.md)
+- [What is left of a collector's cost, and of the memory](what-is-left-of-a-collector.md)
 - [The time between deltas, and the number of shards](delta-interval.md)
 - [Delta identity, closes and the spool](delta-identity.md)
 - [The transport between nodes](transport.md)
@@ -91,6 +92,7 @@ the sketch. The files follow the data's path.
 - [One write to the edges for each flood](fan-out.md)
 - [Wide filters at a distance](wide-filters-at-a-distance.md)
 - [Adding up the edges' reports](adding-up-reports.md)
+- [Orphans in turns](orphans-in-turns.md)
 - [A controller that comes back](rejoining.md)
 - [A controller's return](a-controllers-return.md)
 - [A snapshot travels in pieces](snapshot-pieces.md)
@@ -130,6 +132,7 @@ the sketch. The files follow the data's path.
 - [A storm's victims borrow their matches](borrowed-matches.md)
 - [A crowd whose victims all get narrow matches](crowd-with-fine-rules.md)
 - [A detector among 2,000 routers](many-routers.md)
+- [A second thread for counting](a-thread-for-counting.md)
 - [Judging a filter by its matches](judging-matches.md)
 - [Stopping what a flow record hides](what-a-record-hides.md)
 - [What `installed` means, and moving an edge](installed.md)
@@ -170,6 +173,7 @@ the sketch. The files follow the data's path.
 - [Black-box checks](black-box-checks.md)
 - [The final check of 0.6.0, from outside](final-check-0.6.0.md)
 - [The final check of 0.7.0](final-check-0.7.0.md)
+- [The final check of 0.8.0](final-check-0.8.0.md)
 - [Fuzzing](fuzzing.md)
 - [Who is sending, and what is never silently low](real-routers.md)
 - [Exporters that others wrote](other-exporters.md)
@@ -178,6 +182,7 @@ the sketch. The files follow the data's path.
 - [The whole carrier, with a machine failing](whole-carrier.md)
 - [Answers that do not wait for detection](desk.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The shipped program](shipped-program.md)
 - [A tier-1's worst hour](tier-1.md)
 - [Straight to the shards, or through a tier](topology.md)
 - [Keeping the truth of 12 million records a second](simulated-traffic.md)

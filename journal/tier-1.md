@@ -91,7 +91,7 @@ The largest load that is known to pass is the carrier's.
 
 ## The fourth run
 
-A replica now [counts beside its detector](counting-beside-detection.md), and [weighs copies more cheaply](many-routers.md). One machine cannot say whether that is enough, because 200 collectors and their routers fill it before a replica has a whole shard's load. So the question for the same 37 machines is how busy each of a replica's threads is at the whole load, by the scheduler's counts, and whether detection survives the site's return.
+A replica now [counts beside its detector](a-thread-for-counting.md), and [weighs copies more cheaply](many-routers.md). One machine cannot say whether that is enough, because 200 collectors and their routers fill it before a replica has a whole shard's load. So the question for the same 37 machines is how busy each of a replica's threads is at the whole load, by the scheduler's counts, and whether detection survives the site's return.
 
 It had seed 404. **It failed, and worse than the third.** A first start was void, because the routers were not ready at the second that had been set.
 
