@@ -12,8 +12,8 @@ import sys
 import time
 
 sys.path[:0] = [os.path.dirname(os.path.abspath(__file__)) + "/../regressions/" + it for it in ("rigs", "ops")]
-import load_rig  # noqa: E402
-from ops_rig import Cluster, read, write  # noqa: E402
+import load_rig
+from ops_rig import Cluster, read, write
 
 ROWS = int(sys.argv[2]) if len(sys.argv) > 2 else 500_000
 
