@@ -183,6 +183,7 @@ the sketch. The files follow the data's path.
 - [Answers that do not wait for detection](desk.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The shipped program](shipped-program.md)
+- [Commands on a large plan](commands-on-a-large-plan.md)
 - [A tier-1's worst hour](tier-1.md)
 - [Straight to the shards, or through a tier](topology.md)
 - [Keeping the truth of 12 million records a second](simulated-traffic.md)

@@ -31,7 +31,7 @@ BGP cannot take an update back or put one first, so the queue had to be in the e
 
 Putting hosts ahead of wider filters would have made another customer's flood on a /24 wait for the storm. Putting the newest first would bury one that came while covers were still arriving. So a provisional filter says whether it is a cover.
 
-A change under a wider filter went last, as if it could alter nothing. That was untrue of a drop inside a rate limit, and of a new never-block range, which waited for the whole storm. A change now goes last only if the wider filter has the same action, and any filter that the plan no longer allows goes first.
+A change under a wider filter went last, as if it could alter nothing. That was untrue of a drop inside a rate limit, and of a new never-block range, which waited for the whole storm. A change now goes last only if the wider filter has the same action, and any filter that the plan no longer allows goes before a storm's. At first those went before single floods too, and an independent check found that a wide range then held those up for 2.5 s.
 
 A cover's whole protocols share a route only where a pace is stated, since [Nokia refuses such lists](edges-and-vendors.md). Signatures keep their own routes, because joining them would drop the whole protocol for the whole row.
 

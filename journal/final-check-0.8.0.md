@@ -91,10 +91,10 @@ These ran on an optimised build of 2051291e, on four cores of a machine whose lo
 | `changes.py` for 70 s, `copies.py --seed 80805` for 100 s, both with rough faults, and `backups.py` | Passed. `changes.py` caught four ways of spoiling its record. |
 | `rows.py --seed 80803 --seconds 100 --budget 20 --faults single` | It saw no breach in 19 covers, but did not judge, since its routers were held up. |
 
-**Complete windows can come from different copies of a router.** Each soak had one complete minute in which a flood lacked one record, of 57,400 and of 21,448. `exports/replicas_splice_two_copies` gives one copy a path that is 10 ms slower, and cuts one replica at a time from one collector. It and its first form were wrong in four of the five runs with ten cuts in which every window was complete, by up to 17 records of 110,000, too high as well as too low. Three runs with five cuts were right, and so were those with no cut or with equal paths. The cause is inferred: the replicas agree on each window by itself, so neighbours can be of different copies, which place a record near a second's edge on different sides. Nobody has tried the script on 0.7.0, whose soaks did not show this.
+**Complete windows can come from different copies of a router.** Each soak had one complete minute in which a flood lacked one record, of 57,400 and of 21,448. `exports/replicas_splice_two_copies` gives one copy a path that is 10 ms slower, and cuts one replica at a time from one collector. It and its first form were wrong in four of the five runs with ten cuts in which every window was complete, by up to 17 records of 110,000, too high as well as too low. Three runs with five cuts were right, and so were those with no cut or with equal paths. The cause is inferred: the replicas agree on each window by itself, so neighbours can be of different copies, which place a record near a second's edge on different sides. The script is wrong on 0.7.0 too, in two of three runs, though that version's soaks did not show it. The cure is to call a window complete only if it counts the same copies as the one before, which takes a change to what replicas tell each other.
 
 **A total gets too many rules if its flood begins while two controllers are down.** This is the four hosts for three that 0.7.0's check saw. `matches/restarted_controllers_add_up_a_totals_picks` was wrong in three of three runs, for 19 to 23 of 24 customers, and its control was right twice. The cause is inferred: each controller keeps its own record of the picks, so those that return take different replicas' picks, and the leader commits all of their provisional filters.
 
-**A complete window named four collectors as missing,** in two answers whose total was the same as in all others. From reading the code, a replica that takes a sibling's complete copy keeps its own list of what it lacked.
+**A complete window named four collectors as missing,** in two answers whose total was the same as in all others. From reading the code, a replica that takes a sibling's complete copy kept its own list of what it lacked. That is mended, with a test.
 
 The soaks' other findings were not traced. In the first, nine sets of matches left up to 4.5 times a limit, and one point of a curve was low and not marked. In the two together, five restarted controllers did not serve within 30 s, and the nftables edge differed from its listing 15 times. In the second, most old rules stayed until 64 s after that edge's last restart.

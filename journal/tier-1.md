@@ -55,7 +55,7 @@ The machines were a quarter to a half idle for most of it, so single threads wer
 | After the first pulse, a controller went through all of its accounts for each late line of a report. | They are [indexed](adding-up-reports.md). |
 | A busy controller left new connections silent, so 2,200 peers called again and again, each with a costly handshake. The leader took no connection from 51 s on. | New connections are kept alive, and handshakes are cheaper. |
 | Every edge held the whole table, which took 158 MB, and a returning site fetched it 370 times. | Edges get [an outline](one-table.md). |
-| A plan came every second, and each made replicas discard judgements and collectors rebuild routes. | Both outlast unrelated plans. Long flows are still cut at each. |
+| A plan came every second, and each made replicas discard judgements and collectors rebuild routes. | Both outlast unrelated plans. Long flows are sketched once, but still sent for each. |
 
 ## The third run
 
@@ -110,3 +110,19 @@ No thread of a replica was full any more, but its machine was, partly with the w
 ## The fifth run
 
 Edges now take turns with their orphans. The question is whether the controllers then hold, and what the nodes do when they are not short of cores. So each controller and replica has a machine to itself, and there are 36 for collectors and edges, which makes 61.
+
+It had seed 405. **The controllers held, and the run still failed.** One machine's routers were not ready in time, so a thirty-sixth of the export was missing, and nobody listed its 55 edges. The judge therefore gives no time to block. The hosts took up to 58% of a machine's time.
+
+| | fifth run |
+| --- | --- |
+| time to detect, p50 and p99 (s), where the ideal is 0.5 | 0.68 and 60 |
+| floods with no rule, of 1,385 | 163, of which 77 began after 150 s |
+| the storm's victims that were covered, of 20,000 | all |
+| false blocks, and counts out of bound among 2.3 million | none |
+| windows that were complete, of 112 | none |
+| cores of collectors, replicas, controllers and edges | 58, 63, 5.4, 20 |
+| what collectors and edges send (MB a second) | 1,170 and 82 |
+
+Most floods were detected in 0.65 to 1.0 s throughout. From the first pulse on, about one in seven was not, and many of those were detected only when the lost site's export fell away. That fits one shard whose replicas were all behind, and the API named shard 6 as not answering. A replica drops alarms that are over 10 s old, but still searches their clues and counts every delta, so it can stay that far behind. After the site's return it was four floods in ten. We infer this from the times, and did not see it in a profile.
+
+The controllers shed evidence from 60 s on, with one thread at 70% in the accounts. They committed about five changes a second of the ten.

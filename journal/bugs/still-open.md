@@ -6,21 +6,24 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 
 | what goes wrong, and when | test |
 | --- | --- |
-| At half the carrier, one of 2,109 floods at twice its limit [was stopped after 6.3 s](../../docs/performance.md#this-version-against-070). It began near the leader's death, and has not been traced. In the runs beside it, 0.7.0 took at most 1.9 s. | `floodwall bench --preset carrier --scale 0.5 --kill leader --seed 301`, in one run of three |
-| Behind pmacct's IPFIX, one of 160 new floods of real packets [was over its limit for 4.1 s](../the-rest-of-a-changed-flood.md). The machine was overloaded, and it has not been traced. | `matches/random_floods_are_stopped` with `IN_TIME=1 EXPORTER=nfprobe SEED=8103` |
+| With dual export, after a replica has been cut off from one of a router's collectors or has refilled, adjacent complete windows can [hold different copies](../final-check-0.8.0.md#the-early-pass). Records at that second's edge are then lost or counted twice, by up to 17 of 110,000, in complete minutes too. 0.7.0 does the same. | `exports/replicas_splice_two_copies`, in about two runs of three |
+| A customer's total gets [one rule too many](../final-check-0.8.0.md#the-early-pass) if its flood begins while two controllers are down. Every host that is blocked is flooded. | `matches/restarted_controllers_add_up_a_totals_picks` |
+| A flood whose rest imitates the service, and leaves its target just over the limit, can [pass for 3 to 8 s](../the-rest-of-a-changed-flood.md). That was 2 of 280 floods of real packets, and [2 of 1,200 mixed floods](../mimics-and-first-filters.md#a-quiet-service-seems-spared-by-luck) in the simulator. | `matches/random_floods_are_stopped` with `IN_TIME=1 EXPORTER=nfprobe SEED=9103` |
+| Beside a mimic that leaves its target under the limit, a service with five samples a second [loses over a twentieth of its packets](../mimics-and-first-filters.md#a-quiet-service-seems-spared-by-luck) in two runs of five. | the alarm crate's `bounds::table_of_quiet_services` prints it |
 | A rule may [drop up to 15% of a service](../mimics-and-first-filters.md) where sparing it would pass over 15% of the flood, though its target would stay under the limit. The goal that 85% of a flood is dropped asks for that, and the promise to spare a service forbids it. | none |
-| If an sFlow agent's uptime stands still in a stall that meets another stall or a draining path, [0.75 times a limit is blocked](../frozen-uptime.md) in 16 of 16,000 runs. Under 1 in 1,000 is allowed. | the exporters' `survey::` with `MIXES=900000000..900016000 CHECKS=three_quarters:sflow:frozen` |
-| If undeclared copies become two routers with the same few senders, and one has under a fifth of the records or loses many datagrams, they [may still count once](shared-scan-made-copies-add-up.md), in partial windows. This is known only by reasoning. | none |
+| If an sFlow agent's uptime stands still among other faults, [0.75 times a limit is blocked](../frozen-uptime.md#what-remains) in 6 of 16,000 runs. The guarantees allow under 1 in 1,000. | `known_issue_an_uptime_that_stands_still` |
+| Behind an sFlow agent with two delays close together, [3 of 4,000 floods of two seconds](../frozen-uptime.md#what-remains) are missed. It has not been traced. | `known_issue_a_flood_of_two_seconds_is_blocked_in` |
+| If undeclared copies become two routers with the same few senders, and one has a sixth of the records or loses a fifth of its datagrams, they [still count once](shared-scan-made-copies-add-up.md), in partial windows. With 3 and 10% loss, a flood that needs both is blocked after 7 and 14 s. | `known_issue_former_copies` |
 
 ## Storms and overload
 
 | what goes wrong, and when | test |
 | --- | --- |
-| At the whole tier-1, [each replica's own thread is full](../tier-1.md#the-third-run). Floods are blocked after 13 s at the median, and no window is answered. Once a lost site had returned, no new flood was detected in the last 30 s of the run, and that site's replicas did not serve within a minute. | `experiments/tier1_on_machines.py` |
+| At the whole tier-1, [a shard's replicas can fall over 10 s behind](../tier-1.md#the-fifth-run), and then detect nothing. One flood in eight got no rule, no window was complete, and changes were late. | `experiments/tier1_on_machines.py` |
 | Of 20,000 floods at once on one shard, [10 to 19% take over 3 s](../crowd-with-fine-rules.md), and up to 4.2 s. On the same machine 0.7.0 had up to 12%. | `floodwall bench --preset crowd --seed 1` |
 | At a router that installs 250 routes a second, with 150 ms between sites, other customers' floods [take 1.0 s at p99](../covers-ahead-of-need.md#what-remains) during a storm on 10,000 victims. The goal is 900 ms. | none |
-| At such a router, 6,720 victims [lost their filter](../covers-ahead-of-need.md#what-remains) in one run of three pulses. Probably the ends of their covers were still queued as the floods came back, and covering them again takes up to 2.7 s. That has not been confirmed. | none |
-| At an edge with `routes_per_second`, a new never-block exception, or a drop inside a wider rate limit, waits behind a storm's routes. This is known only from reading the code. | none |
+| At such a router, a storm that returns just as its covers end [loses some of them](../covers-ahead-of-need.md#what-remains) before its first proof (6,720 victims in one run). Covering them again takes up to 2.7 s. | none |
+| At an edge with `routes_per_second`, a storm's covers wait behind the ends that a wide new never-block range demands (2.4 s behind 125 at 50 a second). A drop inside a rate limit waits behind a storm if that limit's own change is queued. | none |
 | While one of six sites is silent, mute, deaf or apart, time to block is [902 to 999 ms at p99](../wide-filters-at-a-distance.md#what-remains). The goal is 900 ms. | none |
 | Replicas that are held to half of their processor time [block up to 8 s after a flood begins](../../docs/performance.md#overload), and 11 s on a busy machine, once a carpet has begun. In [two of five runs](../cost-of-the-fixes.md#the-release), 1 and 10 of 204 floods took over 3 s. A short flood can then be missed, and a blocked one that changes can pass for over 3 s. | `known_issue_a_rationed_replica_judges` |
 | When the whole carrier and its simulated routers get only about 24 cores, blocks take up to 26 s, and [one run missed 161 floods](../whole-carrier.md#the-benchmarks-own-faults). Another [missed 383](../fingerprints.md). | `floodwall bench --preset carrier` |
