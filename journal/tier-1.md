@@ -123,6 +123,10 @@ It had seed 405. **The controllers held, and the run still failed.** One machine
 | cores of collectors, replicas, controllers and edges | 58, 63, 5.4, 20 |
 | what collectors and edges send (MB a second) | 1,170 and 82 |
 
-Most floods were detected in 0.65 to 1.0 s throughout. From the first pulse on, about one in seven was not, and many of those were detected only when the lost site's export fell away. That fits one shard whose replicas were all behind, and the API named shard 6 as not answering. A replica drops alarms that are over 10 s old, but still searches their clues and counts every delta, so it can stay that far behind. After the site's return it was four floods in ten. We infer this from the times, and did not see it in a profile.
+Most floods were detected in 0.65 to 1.0 s throughout. From the first pulse on, 2 to 18% of each ten seconds' floods got no rule, and some others were detected only as the lost site's export fell away, up to 73 s late. That fits one shard whose replicas were all behind, and the API named shard 6 as not answering. A replica drops alarms that are over 10 s old, but still searches their clues and counts every delta, so it can stay that far behind. After the site's return it was four floods in ten. We infer this from the times, and did not see it in a profile.
 
 The controllers shed evidence from 60 s on, with one thread at 70% in the accounts. They committed about five changes a second of the ten.
+
+## A part of the tier-1
+
+The whole load fails, so the question is how much of it passes with the same faults and distances. A quarter takes 25 machines, and a half 37.

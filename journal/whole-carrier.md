@@ -97,3 +97,7 @@ The 5,185 ms are from the one turn in which the host was short of processors. Be
 Collectors take a quarter more there, although the two were equal on separate machines. Other changes came between those builds, and a full machine also shares its caches. Which of these explains it was not found.
 
 With 53d73813, `--preset storm --storm 100000` was stopped after 170 s, when it was still recording. So the judge was not what kept it from ending, or not that alone.
+
+## 0.8.0 on separate machines
+
+The whole carrier and its routers overfill one machine, so a run there times the machine. The manual's figures from separate machines are of a build from before 0.6.0. The question for the same ten machines is whether 0.8.0, with its new collectors and replicas, still meets 800 ms when the leader's machine is lost, and what it costs there.
