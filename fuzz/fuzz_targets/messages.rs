@@ -18,7 +18,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let collector = &["x", "y"][usize::from(control & 1)].into();
         match postcard::from_bytes(frame) {
             Ok(Message::Delta(delta)) => replica.handle_delta(collector, *delta, now),
-            Ok(Message::Alarm(alarm)) => replica.handle_alarm(collector, &alarm, now),
+            Ok(Message::Alarm(alarm)) => replica.handle_alarm(collector, alarm, now),
             Ok(Message::Replica(exchange)) => replica.handle_sibling(&"b".into(), exchange, now),
             Ok(Message::Query(query)) => match query.request {
                 Request::Window(epoch, _) => ask_for_window(&mut replica, epoch, now),
