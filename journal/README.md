@@ -205,4 +205,5 @@ the sketch. The files follow the data's path.
 - [A quicker CI](quicker-ci.md)
 - [Measurements of 0.3.0](measured-0.3.0.md)
 - [Measurements of 0.4.0](performance-0.4.0.md)
+- [Measurements from 0.6.0 until just before 0.8.0](performance-0.6.0.md)
 - [A manual by tasks](manual.md)

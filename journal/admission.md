@@ -4,7 +4,7 @@
 
 With 20,000 victims on one shard, other customers' floods took up to 10.9 s to block. [The first attempt](replicas-under-load.md) watched every warm target at once,
 fell behind, and then dropped at the replica what it had already decoded. The goals are 1 s for other customers and 3 s for the victims.
-[The manual](../docs/performance.md#overload) has the last figures.
+[The manual](performance-0.6.0.md#overload) has the last figures.
 
 The runs here are single ones of `floodwall bench` on a quiet machine with 32 cores, with the crowd cut to 26 s and the storm to 30 s. So their floods end sooner than in the presets,
 and more are missed. Several changes went into each, and no change was timed by itself.

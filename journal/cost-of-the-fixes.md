@@ -33,7 +33,7 @@ During the second run with the fixes, here and in the next table, the machine wa
 | M records a CPU-second | 0.22, 0.23, 0.23 | 0.24, 0.23, 0.23 |
 | the cluster's MiB | 4,898, 5,044, 4,867 | 4,911, 4,894, 4,849 |
 
-Both builds miss the goal for thousands of victims, where the [published runs](../docs/performance.md#overload) missed it for none. The cause was not found. These builds had no link-time optimisation, the host may have been slower, and the simulated routers fell up to 1.3 s behind.
+Both builds miss the goal for thousands of victims, where the [published runs](performance-0.6.0.md#overload) missed it for none. The cause was not found. These builds had no link-time optimisation, the host may have been slower, and the simulated routers fell up to 1.3 s behind.
 
 ## A quarter of the crowd on too few cores
 

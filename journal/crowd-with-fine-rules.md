@@ -38,7 +38,7 @@ Each row is alternating runs on one machine with 32 cores. The machines differed
 | the first form | 3 | 2.35 | 1.45 | 4.70 | 2.91 | 5.16 | 4.53 |
 | **now**, with all other changes up to 6e2cb3b0 | 4 | 1.66 | 1.67 | 3.70 | 3.04 | 4.80 | 4.49 |
 
-[The manual](../docs/performance.md#this-version-against-070) has every run of the last row. Another comparison was void, since its host withheld a fifth of the processor time. Its trials of twice the credit, and of no descriptions for excerpts, therefore showed nothing.
+[The manual](performance-0.6.0.md#a-build-on-the-way-to-080-against-070) has every run of the last row. Another comparison was void, since its host withheld a fifth of the processor time. Its trials of twice the credit, and of no descriptions for excerpts, therefore showed nothing.
 
 ## What remains
 

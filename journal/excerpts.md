@@ -3,7 +3,7 @@
 ## The problem
 
 [Admission by credit](admission.md) left the last of `--preset crowd`'s 20,000 victims waiting 18 to 34 s, and one run missed 2,732. A watch brought all that had arrived since its target became warm,
-so each victim cost more the later it was taken. The goals are 3 s for the victims and 1 s for other customers. [The manual](../docs/performance.md#overload) has the last figures.
+so each victim cost more the later it was taken. The goals are 3 s for the victims and 1 s for other customers. [The manual](performance-0.6.0.md#overload) has the last figures.
 
 ## The roofline
 

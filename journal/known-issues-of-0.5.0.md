@@ -173,8 +173,8 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | screens 14 | 3 | 1 | Agree. |
 | screens 15 | 3 | 1 | Agree. |
 | screens: smaller things | 3 | 1 | Agree. Some were only read. |
-| SCALE fault 1: dual export | 4 | 1 | Agree. [Nine runs](../docs/performance.md#overload) have no late or missed flood. The goal of 50 ms over single export is met at the median. At the 99th percentile it is met with no fault at a fifth of the carrier, and missed when a collector dies. |
-| SCALE fault 2: 50,000 rules | 4 | 1 | Agree, on [one run](../docs/performance.md#overload). The controllers stay up, and other floods are blocked within a second. |
+| SCALE fault 1: dual export | 4 | 1 | Agree. [Nine runs](performance-0.6.0.md#overload) have no late or missed flood. The goal of 50 ms over single export is met at the median. At the 99th percentile it is met with no fault at a fifth of the carrier, and missed when a collector dies. |
+| SCALE fault 2: 50,000 rules | 4 | 1 | Agree, on [one run](performance-0.6.0.md#overload). The controllers stay up, and other floods are blocked within a second. |
 | SCALE fault 4: a count too high | 4 | 3 | Agree. INTERFACE.md judges a disturbed stretch as a whole. It did not recur. |
 | SCALE section 3: floods at once | 4 | open | Listed. |
 | SCALE section 4: overload | 4 | open | Listed. |

@@ -3,7 +3,7 @@
 ## The problem
 
 With replicas or collectors held to half of their processor time for 20 s, every flood from a worth of 100 should be blocked within 3 s. Held collectors took up to 8.3 s and held replicas up to 13.3 s.
-[The manual](../docs/performance.md#overload) has the last figures. The runs here are `experiments/holds.py` on a quiet machine with 32 cores, three or four side by side. Several changes went into each step, and none was timed by itself.
+[The manual](performance-0.6.0.md#overload) has the last figures. The runs here are `experiments/holds.py` on a quiet machine with 32 cores, three or four side by side. Several changes went into each step, and none was timed by itself.
 
 Four of six runs also had another wrong answer, of two kinds:
 

@@ -4,7 +4,7 @@
 
 0.5.0 took 10 s to block under dual export at a fifth of the carrier, up to 19 s beside 20,000 victims, and up to 25 s with half of its processor time.
 The goals were dual export within 50 ms of single export, a bystander within 1 s and a storm's victims within 3 s, and 3 s for nodes that are held to half.
-**Dual export no longer overloads a shard. None of those goals is met in every run.** [The manual](../docs/performance.md#overload) has the last figures, and [admitting watches](admission.md) says what came next.
+**Dual export no longer overloads a shard. None of those goals is met in every run.** [The manual](performance-0.6.0.md#overload) has the last figures, and [admitting watches](admission.md) says what came next.
 
 Unless they say otherwise, the runs here are single ones of `floodwall bench` on a quiet machine with 32 cores, with times to block as median / longest.
 Other work landed between them, and several changes often went into one, so they show what failed and not small gains.

@@ -47,4 +47,4 @@ These are single runs of `floodwall bench --preset storm` on a quiet machine wit
 | 50,000 | 1,174 | 4.4 | 0.68 / 11.7 | 2.2 / 9.2 |
 
 So the controllers stay up, and no flood is missed. The late ones waited for [the replicas](replicas-under-load.md), which each had a whole core in use.
-[The manual](../docs/performance.md#overload) has later runs. One has 100,000 victims, where the controllers also stay under 2 GiB.
+[The manual](performance-0.6.0.md#overload) has later runs. One has 100,000 victims, where the controllers also stay under 2 GiB.

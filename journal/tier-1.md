@@ -129,4 +129,21 @@ The controllers shed evidence from 60 s on, with one thread at 70% in the accoun
 
 ## A part of the tier-1
 
-The whole load fails, so the question is how much of it passes with the same faults and distances. A quarter takes 25 machines, and a half 37.
+The whole load fails, so the question is how much of it passes with the same faults and distances. A quarter takes 22 machines, with a machine for each controller and replica.
+
+It had seed 406, a plain release build of 0.8.0, and the same 180 s. The routers kept their pace, and the hosts took up to 55% of a machine's time for ten seconds. [The manual](../docs/performance.md#a-tier-1) has the figures. **Every flood was blocked within 3 s and every count was right, but it misses three goals.**
+
+- 27 of 348 floods took over 900 ms. Nine began in or soon after the first pulse, and 17 between the site's loss and ten seconds after its return.
+- 147 of the storm's 5,000 victims took over 3 s, and up to 3.6 s. For 129 more, no listing showed whether every edge had the filter in time, which also fails the run.
+- Changes took 16 s at the median, and over 1% were never accepted. Each of the twenty writers waits for its answer and must get one in two seconds, so at this distance an answer must take longer than that. We did not trace where its time goes.
+
+The 75 partial windows have their reasons. Sixty are of the lost site's collectors, and fifteen of routers that changed their sampling rate.
+
+Since a quarter misses those goals, a half was not played. A fiftieth passes in one site, and a tenth did with an earlier, more lenient judge. No run was an hour long.
+
+## What to do next
+
+1. Have a replica that is behind skip clues and refuse deltas before it lets alarms grow old, so that it always detects.
+2. Adding up windows for dashboards takes about a core of each replica. Give that less time when detection is behind.
+3. Find why a change of one row takes over two seconds between distant sites.
+4. Spread a controller's accounts over threads.

@@ -50,7 +50,7 @@ A user no longer notices the wait, and no machine waits for another. The cost is
 - **Collectors** are half of the cost. Their profile is flat: sifting for the alarm lane takes 8%, and placing, shaping, marking and the look-up take 3 to 4% each.
 - **Replicas** spend an eighth of their time looking for copies, though this load has none.
 - **Edges** spend three quarters of their time outside the kernel, partly in walking all of their filters and rows for each change.
-- **Overload** is where blocks are really late. [Its figures](../docs/performance.md#overload) are seconds, and not tens of milliseconds.
+- **Overload** is where blocks are really late. [Its figures](performance-0.6.0.md#overload) are seconds, and not tens of milliseconds.
 
 ## After the first redesigns
 

@@ -101,3 +101,5 @@ With 53d73813, `--preset storm --storm 100000` was stopped after 170 s, when it 
 ## 0.8.0 on separate machines
 
 The whole carrier and its routers overfill one machine, so a run there times the machine. The manual's figures from separate machines are of a build from before 0.6.0. The question for the same ten machines is whether 0.8.0, with its new collectors and replicas, still meets 800 ms when the leader's machine is lost, and what it costs there.
+
+It does, in three runs of three, with seeds 811 to 813. [The manual](../docs/performance.md#separate-machines) has the figures. The leader's machine lost its power, so its connections were not closed. In the third run the hosts took 30% of one collectors' machine, whose routers fell 325 ms behind, and 47% of the machine that was lost. The nodes took 16 cores, where the build from before 0.6.0 took 17.9 with no fault. That is no like comparison, since a third of the replicas were gone for most of these runs.

@@ -20,19 +20,20 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | what goes wrong, and when | test |
 | --- | --- |
 | At the whole tier-1, [a shard's replicas can fall over 10 s behind](../tier-1.md#the-fifth-run), and then detect nothing. One flood in eight got no rule, no window was complete, and changes were late. | `experiments/tier1_on_machines.py` |
+| At a quarter of the tier-1, with 150 ms between sites, ten changes a second [take 16 s at the median](../tier-1.md#a-part-of-the-tier-1), and over 1% are not accepted in 30 s. Blocks take 1.5 s at p99, and a storm's victims up to 3.6 s. | the same with `SCALE=0.25` |
 | Of 20,000 floods at once on one shard, [10 to 19% take over 3 s](../crowd-with-fine-rules.md), and up to 4.2 s. On the same machine 0.7.0 had up to 12%. | `floodwall bench --preset crowd --seed 1` |
 | At a router that installs 250 routes a second, with 150 ms between sites, other customers' floods [take 1.0 s at p99](../covers-ahead-of-need.md#what-remains) during a storm on 10,000 victims. The goal is 900 ms. | none |
 | At such a router, a storm that returns just as its covers end [loses some of them](../covers-ahead-of-need.md#what-remains) before its first proof (6,720 victims in one run). Covering them again takes up to 2.7 s. | none |
 | At an edge with `routes_per_second`, a storm's covers wait behind the ends that a wide new never-block range demands (2.4 s behind 125 at 50 a second). A drop inside a rate limit waits behind a storm if that limit's own change is queued. | none |
 | While one of six sites is silent, mute, deaf or apart, time to block is [902 to 999 ms at p99](../wide-filters-at-a-distance.md#what-remains). The goal is 900 ms. | none |
-| Replicas that are held to half of their processor time [block up to 8 s after a flood begins](../../docs/performance.md#overload), and 11 s on a busy machine, once a carpet has begun. In [two of five runs](../cost-of-the-fixes.md#the-release), 1 and 10 of 204 floods took over 3 s. A short flood can then be missed, and a blocked one that changes can pass for over 3 s. | `known_issue_a_rationed_replica_judges` |
+| Replicas that are held to half of their processor time [block up to 8 s after a flood begins](../performance-0.6.0.md#overload), and 11 s on a busy machine, once a carpet has begun. In [two of five runs](../cost-of-the-fixes.md#the-release), 1 and 10 of 204 floods took over 3 s. A short flood can then be missed, and a blocked one that changes can pass for over 3 s. | `known_issue_a_rationed_replica_judges` |
 | When the whole carrier and its simulated routers get only about 24 cores, blocks take up to 26 s, and [one run missed 161 floods](../whole-carrier.md#the-benchmarks-own-faults). Another [missed 383](../fingerprints.md). | `floodwall bench --preset carrier` |
 | In a storm on 50,000 IPv6 hosts, on a machine that was busy with other work, [another customer's flood went unblocked for 15 s](../final-check-0.6.0.md#the-final-runs), until the run ended, and others took up to 14 s. After 10 s, 6,321 victims had neither a filter nor an alert. A collector that cannot keep up with a surge there has also missed a flood of 2.7 s. [Neither happened on an idle machine](../dossiers.md#measurements). | [the checker's](../../checker/README.md) `storm-v6 --seed 60602` and `surges --seed 60101` |
 | In a storm on 100,000 victims, the benchmark [confirms a rule for only about half](../dossiers.md#a-storm-on-100000-victims), and counts 26 of 100 other floods as missed. Its own slow listings may be the cause. | `floodwall bench --preset storm --storm 100000` |
 | When 20,000 floods begin at once and the replicas are far short of processor time, floods are [missed](../more-failures.md#overload). With 0.35 of a core each, one run missed half of the victims and 60 of 150 other customers' floods. | `floodwall bench --preset crowd` |
-| When the whole carrier and its simulated routers share 32 cores, the 99th percentile of time to block is [up to 1.1 s](../../docs/performance.md#one-machine), and collectors that are short of time can leave windows partial. | `floodwall bench --preset carrier` |
-| With dual export, the 99th percentile of time to block is [160 to 300 ms longer](../../docs/performance.md#overload) when a collector dies. | `floodwall bench` with the loads listed there |
-| When 20,000 floods begin within a second on one shard, other customers' floods [take up to 1.3 s](../../docs/performance.md#overload). If the machine is short of processors too, they take 4.5 s or more, and the victims up to 34 s. Of 50,000 victims, a few take up to 3.6 s. In [quick builds on one idle machine](../cost-of-the-fixes.md#the-whole-crowd), 7 to 27% of 20,000 victims took over 3 s, and other floods up to 1.4 s. | `known_issue_a_slow_replica_proves` |
+| When the whole carrier and its simulated routers share 32 cores, the 99th percentile of time to block is [up to 1.1 s](../performance-0.6.0.md#one-machine), and collectors that are short of time can leave windows partial. | `floodwall bench --preset carrier` |
+| With dual export, the 99th percentile of time to block is [160 to 300 ms longer](../performance-0.6.0.md#overload) when a collector dies. | `floodwall bench` with the loads listed there |
+| When 20,000 floods begin within a second on one shard, other customers' floods [take up to 1.3 s](../performance-0.6.0.md#overload). If the machine is short of processors too, they take 4.5 s or more, and the victims up to 34 s. Of 50,000 victims, a few take up to 3.6 s. In [quick builds on one idle machine](../cost-of-the-fixes.md#the-whole-crowd), 7 to 27% of 20,000 victims took over 3 s, and other floods up to 1.4 s. | `known_issue_a_slow_replica_proves` |
 | Replicas with half the processor time that they need refuse breakdowns and history, and may end rules and save minutes late. | `known_issue_a_rationed_replica_drafts` |
 | Collectors with half the processor time that they need block a rare flood [after up to 3.9 s](../rations.md#collectors) (2 floods in 15 runs). On a crowded machine it was up to 7.4 s, with 25 of 612 floods late. In a surge, a collector with about half a core [took up to 8 s](../surges.md). | `known_issue_between_holes` |
 | A few windows [stay partial after a surge](../dossiers.md#measurements), with "deltas are missing", even on an idle machine. On a busy one, [storms](../final-check-0.6.0.md#the-final-runs) have made collectors give up 25 windows' counts, delayed detection past a second, and caused 503s. | [the checker's](../../checker/README.md) `surges --seed 60101`, and `storm-v4`, `thousand-floods` and `chance` with `--seed 60602` |
