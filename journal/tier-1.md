@@ -137,7 +137,7 @@ It had seed 406, a plain release build of 0.8.0, and the same 180 s. The routers
 - 147 of the storm's 5,000 victims took over 3 s, and up to 3.6 s. For 129 more, no listing showed whether every edge had the filter in time, which also fails the run.
 - Changes took 16 s at the median, and over 1% were never accepted. Each of the twenty writers waits for its answer and must get one in two seconds, so at this distance an answer must take longer than that. We did not trace where its time goes.
 
-The 75 partial windows have their reasons. Sixty are of the lost site's collectors, and fifteen of routers that changed their sampling rate.
+The 75 partial windows have their reasons. Twenty name a collector that was not heard from, forty one that had not been listening throughout, and fifteen a router that changed its sampling rate.
 
 Since a quarter misses those goals, a half was not played. A fiftieth passes in one site, and a tenth did with an earlier, more lenient judge. No run was an hour long.
 
