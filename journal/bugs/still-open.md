@@ -31,7 +31,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | In a storm on 50,000 IPv6 hosts, on a machine that was busy with other work, [another customer's flood went unblocked for 15 s](../final-check-0.6.0.md#the-final-runs), until the run ended, and others took up to 14 s. After 10 s, 6,321 victims had neither a filter nor an alert. A collector that cannot keep up with a surge there has also missed a flood of 2.7 s. [Neither happened on an idle machine](../dossiers.md#measurements). | [the checker's](../../checker/README.md) `storm-v6 --seed 60602` and `surges --seed 60101` |
 | In a storm on 100,000 victims, the benchmark [confirms a rule for only about half](../dossiers.md#a-storm-on-100000-victims), and counts 26 of 100 other floods as missed. Its own slow listings may be the cause. | `floodwall bench --preset storm --storm 100000` |
 | When 20,000 floods begin at once and the replicas are far short of processor time, floods are [missed](../more-failures.md#overload). With 0.35 of a core each, one run missed half of the victims and 60 of 150 other customers' floods. | `floodwall bench --preset crowd` |
-| When the whole carrier and its simulated routers share 32 cores, the 99th percentile of time to block is [up to 1.1 s](../performance-0.6.0.md#one-machine), and collectors that are short of time can leave windows partial. | `floodwall bench --preset carrier` |
+| When the whole carrier and its simulated routers share 32 cores, the 99th percentile of time to block is [0.8 to 1.9 s](../../docs/performance.md#this-version-against-070), and collectors that are short of time leave windows partial. In one run of three, a flood that changed passed for 4.5 s. | `floodwall bench --preset carrier --kill leader --seed 321` |
 | With dual export, the 99th percentile of time to block is [160 to 300 ms longer](../performance-0.6.0.md#overload) when a collector dies. | `floodwall bench` with the loads listed there |
 | When 20,000 floods begin within a second on one shard, other customers' floods [take up to 1.3 s](../performance-0.6.0.md#overload). If the machine is short of processors too, they take 4.5 s or more, and the victims up to 34 s. Of 50,000 victims, a few take up to 3.6 s. In [quick builds on one idle machine](../cost-of-the-fixes.md#the-whole-crowd), 7 to 27% of 20,000 victims took over 3 s, and other floods up to 1.4 s. | `known_issue_a_slow_replica_proves` |
 | Replicas with half the processor time that they need refuse breakdowns and history, and may end rules and save minutes late. | `known_issue_a_rationed_replica_drafts` |
@@ -68,7 +68,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | After a power cut everywhere, [commits wait](../../docs/failures.md#when-commits-wait) for a missing controller. After all of a shard's replicas restart, the windows of saved minutes are gone early. | none |
 | With several edges, usual traffic of over half a limit can [hold a rate limit](../../docs/internals/accounts.md#what-counts) until it is withdrawn. | `known_issue_usual_traffic_under_a_rate_limit` |
 | Under frequent faults, [few attack records have upper ends](few-records-had-upper-ends.md#what-remains) (37 of 3,063 in one soak). One restart of an nftables enforcer takes them from an open record, though the kernel kept its counters (3 of 3 runs). | `edges/enforcers_restart_takes_the_upper_ends` |
-| The carrier's load with flow caches has not been measured on this version. | none |
+| A blocked flood that changes [passes for 100 to 350 ms longer](../../docs/performance.md#this-version-against-070) at the median than in 0.7.0. A part of that is the price of sparing a service that begins in an attack. | `floodwall bench --preset carrier` prints it |
 | At a FlowSpec edge, a drop that leaves trusted sources out has all of its routes withdrawn at once when it ends or changes. In a router that installs 250 routes a second, a block that comes just afterwards [waits 130 ms for each such drop](../safe-routes.md#the-pace-of-cuts), or 10 s if 80 end together. | `known_issue_a_block_does_not_wait_for_the_withdrawals` |
 | Under faults, a rule can [end late](late-ends-in-four-seeds.md) (4 of about 2,200 seeds, and seed 920009, which has not been traced). It may wait for a silent router whose traffic began just after the flood, be held by a wider rule's drops at a silent router, or start its hold again at a handover. Rules in a wide row ended late in one of two runs, for reasons that have not been traced. | `known_issue_a_besieged`, and [the checker's](../../checker/README.md) `wide-row --seed 60602` |
 | An unrelated silent router [holds a total's rules](../../docs/more-limits.md#a-customers-total) for ten minutes. | `known_issue_a_silent_router_that_carried_none` |
