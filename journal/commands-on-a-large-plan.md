@@ -16,4 +16,4 @@ These are two runs on two cores of a crowded machine, so the processor time in t
 | `sync` of one new prefix | 25, 28 | 10.2, 10.9 |
 | `reload` of every row | 26, 24 | 9.1, 7.0 |
 
-The worst was the folder's own bookkeeping. To tell an older copy from an edit, a pull made a map of every row's cells, for both versions of the file and again afterwards. That was 90% of `sync`'s time in the command, and 63% of `reload`'s. It now makes cells only for the lines that differ, or for the rows that earlier pulls have changed.
+The worst was the folder's own bookkeeping. To tell an older copy from an edit, a pull made a map of every row's cells, for both versions of the file and again afterwards. That was 90% of `sync`'s time in the command, and 63% of `reload`'s. It now makes cells only for the lines that differ, or for the rows that earlier pulls have changed. [Afterwards](final-check-0.8.0.md#scripts-and-upgrades), on eight quiet cores, `sync` took 10.7 s and `reload` 15.5 s. The change's own gain shows in their time in the command, which was 2.1 and 2.0 s.

@@ -1,6 +1,6 @@
 # The final check of 0.8.0
 
-The checks were listed and prepared by a model-run tester who wrote none of the product's code.
+**The check failed.** It found no loss, and every upgrade was right, but it found wrong answers that are [still open](bugs/still-open.md). Model-run testers who wrote none of the product's code listed, prepared and ran the checks, on the final product code. Its timings are [in the manual](../docs/performance.md).
 
 ## The promises, and what checks each
 
@@ -50,7 +50,7 @@ Those with an id are checked under that name by `changes.py`.
 | `link_alert`, `unusual` and `warn_at` warn in time, and end after five calm minutes. | Tests of their cores only |
 | `describe`, `communities`, `/metrics/customers` and syslog do what the manual says. | The program's and the edges' tests, and no load script |
 
-The interface also allows an overloaded node to thin its datagrams, and names `sync --from-gobgp`. This release has neither.
+`sync --from-gobgp` is checked by `prefixes_follow_bgp`, with no fault in the cluster. The interface also allows an overloaded node to thin its datagrams, which this release does not do.
 
 ## The benchmark's judge
 
@@ -98,3 +98,106 @@ These ran on an optimised build of 2051291e, on four cores of a machine whose lo
 **A complete window named four collectors as missing,** in two answers whose total was the same as in all others. From reading the code, a replica that takes a sibling's complete copy kept its own list of what it lacked. That is mended, with a test.
 
 The soaks' other findings were not traced. In the first, nine sets of matches left up to 4.5 times a limit, and one point of a curve was low and not marked. In the two together, five restarted controllers did not serve within 30 s, and the nftables edge differed from its listing 15 times. In the second, most old rules stayed until 64 s after that edge's last restart.
+
+## Long runs
+
+Each ran once, for 1,800 s, on the release build of the frozen code, on cores of its own but a shared disk. **All three failed, and none was vacuous.** Each showed a wrong answer, but none a loss, a wrong count, or a late, missed or false block. **The judging of both `load.py` records was stopped unfinished,** so attack records, and blocks and filters after faults, were not judged there.
+
+| run | result |
+| --- | --- |
+| the checker's `soak --seed 60601` | **Failed,** with six findings. Under 291 faults, 2,592 floods were blocked in 0.72 s at the median, 1.08 s at p99 and 1.32 s at most. Its routers were at most 65 ms late. |
+| `load.py --seed 70701 --faults rough` | **Failed,** with at least 109 breaches of three kinds, under 258 faults. |
+| `load.py --seed 80811 --faults rough --bgp` | **Failed,** with at least 31 breaches of four kinds, under 269 faults. |
+
+**Wrong answers**
+
+- **Four of 546 flooded services lost 49 to 93% of their packets.** Each rule had matches that spared its service, and then gained `udp dst-port 443`, which is all of that service, for the rest of the flood. `collateral` became null. The checker files this under `Late`, but no deadline called for it. Each came within 2 s of a replica's return, three times from a cut that spanned the onset, and once from a restart. The cause is inferred: that replica lacks the target's usual traffic, and its choice is added to the others'.
+- In each `load.py` run, one total had four rules for three after its flood began with two controllers down. In one, that came before they returned, which the early pass's cause does not explain.
+
+**Late or refused answers**
+
+- With seed 70701, two orders outlived their ends by up to 11.4 s, in 98 listings. A drained leader handed over, and there was no leader for 8.7 s, though no node had a fault. Five seconds later the orders ended, which fits the respite after an outage. Syncs took up to 0.5 s just then. That they slowed the election is inferred.
+- Twenty-one windows were refused 32 times after two replicas had restarted. All were from in or beside a collector's fault, as in the known issue.
+- One restarted controller took over 11 s to be ready in the checker's soak. Within `load.py`'s allowance of 60 s, one took 29 s, and three together 48 s. Those three logged that they awaited attack records, which is inferred for the others.
+- One window stayed partial for a handover, 6 s after a collector's cut had healed. That it was the handover back is inferred.
+
+Four breaches were the checker's own. A BGP router showed a rule that lasted 50 ms, and a gap of 80 ms between two rules, which the edges' listings were polled too seldom to see.
+
+The early pass's low minutes and differences at the nftables edge did not recur. Ends were hardly judged in the checker's soak, where faults may restart a hold: rules went 224 s after their floods at the median, and up to 1,044 s. Only 28 of its 3,068 records had upper ends.
+
+A review of the checkers found three gaps. None tests that a change is stale through a prefix that it touches. `changes.py` cannot see a repeat that is applied twice. And it allows a link six records a second either way, which it never adds up.
+
+## Scripts and upgrades
+
+Each set had four cores for 12 or 20 scripts at once, which starved it. Unexpected results were played again under less load.
+
+| first run | right | wrong | not judged |
+| --- | --- | --- | --- |
+| the 280 scripts of earlier releases' bugs | 240 | 12 | 28 |
+| their controls | 243 | 9 | 28 |
+| `regressions/run --timed`, with its own replays | 193 | 8 | 1 |
+
+Eight of the wrong results are [known issues](bugs/still-open.md): six timed scripts, `rebooted_machine_never_rejoins` again, and `windows_of_dead_collectors_stay_refused`, whose replay was wrong too. The other 21 were right on replay. Two needed a second one: `export_policy_stops_the_edge` first blocked after 4.8 s, and the control of `complete_window_gains_later_traffic` was first wrong again.
+
+**Ten starved runs blocked innocent traffic.** They were of three scripts on dual export, and one each on sampling both ways, steady traffic and flow caches. Others had wrong complete windows, late blocks or a late end. Those scripts' routers probably stalled and then sent bursts, but that was not proved.
+
+Twelve pairs of runs then starved this release and 0.7.0 side by side. Eleven had the same verdict, including a false block of a subnet. In the twelfth only 0.7.0 was judged, and it was wrong. The false blocks with dual export recurred on neither. Starved likewise, this release blocked steady traffic again, and was right on sampling both ways. Two of the scripts on dual export were also right on 0.7.0 under less load.
+
+Of the 57 runs without a verdict, 52 were right on replay, two of them at the second. These remain:
+
+| script | why |
+| --- | --- |
+| `gobgp4_sends_the_block_before_what_it_spares` and its control | They need GoBGP 4. |
+| `restore_deletes_attack_records_by_old_retention` and its control | As on 0.7.0, its controllers did not age as it expects. The record survived. |
+| the control of `cover_pushes_other_customers_blocks_off_the_routers` | It waits for 90 routes, as on 0.7.0, but covers now come earlier. All 90 floods were blocked with 89. |
+
+**The upgrades from all five releases kept every entry, and the edges kept their filters.** The manual's backup, restore and rotation of keys were right, and so was `programs_for_050`.
+
+| further run | result |
+| --- | --- |
+| the three `strain` scripts, alone on seven cores | Other customers' floods were blocked in 0.3 s. |
+| 200 new floods of real packets, seeds 9201 to 9205 | None was over its limit after 3 s. The slowest took 2.09 s. |
+| the corpus of 13 services and floods | It met every goal. Filters dropped 99.7% of the floods, and 11.8% of the services. |
+| ten changes a second in 499,825 rows | All 400 were in force within 6.8 s, and all 40 windows were complete. |
+| `prefixes_follow_bgp` with 500,000 routes | It was right. The first table took 65 s, and later changes up to 50 s. |
+
+These times are from one run each, on eight cores:
+
+| command | 500,000 rows | 1,000,000 rows |
+| --- | --- | --- |
+| `sync` | 10.7 s | 17.6 s |
+| `reload`, with every limit changed | 15.5 s | 24.7 s |
+| `backup` | 7.0 s | 10.2 s |
+
+The controls in `regressions` were not run. Nor were its untimed scripts, which CI runs, except the known issue `usual_udp_in_a_cache_holds_a_rule`, which is still wrong.
+
+## Seeds, fuzzers and installs
+
+**Of 2,000 new seeds, 13 failed, some with wrong answers.** They were 250 from offset 890,000 in each of eight ranges. None showed a loss, a false block or a panic. Each failure was replayed, but no cause was found in the code. All 13 fail on 2051291e too, so the last changes did not bring them.
+
+| seeds | what fails |
+| --- | --- |
+| 3000890084 | After the only collector's pause of 39 s, three complete windows are too high (1,027 records for at most 764). A later flood of 3 s is missed. |
+| 5000890069 | A one-second burst at 1.5 times its limit is missed, with dual export, 7 s after the routers stalled. |
+| 5000890046, 5000890095 | Narrower matches let a stopped mimic through, for 0.6 and 1.3 s. |
+| 5000890130 | A mixed flood with a mimic gets matches, but passes for all its 3 s. |
+| 4000890029 | A curve says at least 68,000 drops for about 40,000, after an enforcer restarts while cut off. |
+| 4000890247 | A curve says exactly 207,000 packets for about 271,000, in a flood's last second. |
+| 4000890035 | A row's new owner gets a peak of zero for a flood's last 16 ms. The check may be too strict. |
+| 5000890080, 5000890084 | Mixed floods with mimics are stopped 1.3 and 0.5 s late, within 3 s. |
+| 2000890055 | A real flood's filter is unlisted for 29 s, while controllers and replicas crash. |
+| 4010890009 | A rule ends about 5 s late, after two collectors' faults. |
+| 890065 | A window is marked partial for uncertain time, after controllers' faults and congestion. |
+
+All seven fuzzers ran for five minutes, with 9.6 million inputs. Six found nothing. **`stored` failed** its own round-trip assertion three times: a damaged summary with a total for links, but no links, is accepted, and loses that total when encoded again.
+
+| run | result |
+| --- | --- |
+| The README's demo from a fresh clone, and `packaging/test-deb` | Both passed. |
+| `cargo install --locked --git`, and its demo | Both passed, with optimisation turned off to save time. |
+| `changes.py`, seed 80812, 300 s, rough faults | It passed, with 2,078 changes under 37 faults. A script error ended the enforcer's faults about halfway. |
+| `load.py --edges 16`, seed 80813, 300 s, rough faults | **It failed.** One total had a rule too many at all 16 edges. Its three controllers stopped just after the block, and returned on old disks. |
+| `rows.py --budget 20`, seed 80814, 200 s, single faults | It passed, with 23 covers under 18 faults. |
+| `backups.py` | It passed, and neither restore lost anything. |
+
+`upgrades.py` was not run. The README's test command ran only in CI, from a fresh clone, where all 3,220 tests passed. No fuzzer covers the backup's reader, or any of the converter but its blocks.

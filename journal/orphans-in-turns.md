@@ -12,4 +12,4 @@
 
 An orphan that many edges have is still heard in its first second. The danger is to dismiss one before the only edge that drops its flood has spoken. An edge that keeps any back lists its whole share, so a controller can tell, and then waits for a whole round before it dismisses anything. With up to 32 edges, or with a few orphans, nothing changes.
 
-The price is that after a storm a needless provisional filter can stay for a round, which is 13 s with 400 edges and 63 s with 2,000.
+The price is that after a storm a needless provisional filter can stay for a round, which is 13 s with 400 edges and 63 s with 2,000. A later review found that it can take three, and that an edge which misses its turn goes unheard. That breaks the promise that stray filters go within 10 s, so it is [an open bug](bugs/still-open.md). We kept it, since without turns 2,000 edges stop every commit. Merging orphans at the replicas would end both.
