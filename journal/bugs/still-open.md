@@ -28,7 +28,8 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | At the whole tier-1, [a shard's replicas can fall over 10 s behind](../tier-1.md#the-fifth-run), and then detect nothing. One flood in eight got no rule, no window was complete, and changes were late. | `experiments/tier1_on_machines.py` |
 | At a quarter of the tier-1, with 150 ms between sites, ten changes a second [take 16 s at the median](../tier-1.md#a-part-of-the-tier-1), and over 1% are not accepted in 30 s. Blocks take 1.5 s at p99, and a storm's victims up to 3.6 s. | the same with `SCALE=0.25` |
 | Where hundreds of edges hold many filters that no commit has followed, a needless one can outstay the promised 10 s by [up to three rounds of turns](../orphans-in-turns.md), which is 40 s with 400 edges and 190 s with 2,000. An edge that misses its turn may have one dismissed unheard. This is known from reading the code. | none |
-| Of 20,000 floods at once on one shard, [10 to 19% take over 3 s](../crowd-with-fine-rules.md), and up to 4.2 s. On the same machine 0.7.0 had up to 12%. | `floodwall bench --preset crowd --seed 1` |
+| In a storm on 50,000 victims, [a quarter take over 3 s](../../docs/performance.md#this-version-against-070), and up to 9.7 s. Three of 100 other floods were missed or did not reach every edge, and one filter lapsed. 0.7.0 had a sixth as many late, and missed none. It has not been traced. | `floodwall bench --preset storm --seed 321` |
+| Of 20,000 floods at once on one shard, [up to 12% take over 3 s](../../docs/performance.md#this-version-against-070), and up to 3.6 s. 0.7.0 does the same. | `floodwall bench --preset crowd --seed 1` |
 | At a router that installs 250 routes a second, with 150 ms between sites, other customers' floods [take 1.0 s at p99](../covers-ahead-of-need.md#what-remains) during a storm on 10,000 victims. The goal is 900 ms. | none |
 | At such a router, a storm that returns just as its covers end [loses some of them](../covers-ahead-of-need.md#what-remains) before its first proof (6,720 victims in one run). Covering them again takes up to 2.7 s. | none |
 | At an edge with `routes_per_second`, a storm's covers wait behind the ends that a wide new never-block range demands (2.4 s behind 125 at 50 a second). A drop inside a rate limit waits behind a storm if that limit's own change is queued. | none |
@@ -40,7 +41,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | When 20,000 floods begin at once and the replicas are far short of processor time, floods are [missed](../more-failures.md#overload). With 0.35 of a core each, one run missed half of the victims and 60 of 150 other customers' floods. | `floodwall bench --preset crowd` |
 | When the whole carrier and its simulated routers share 32 cores, the 99th percentile of time to block is [0.8 to 1.9 s](../../docs/performance.md#this-version-against-070), and collectors that are short of time leave windows partial. In one run of three, a flood that changed passed for 4.5 s. | `floodwall bench --preset carrier --kill leader --seed 321` |
 | With dual export, the 99th percentile of time to block is [160 to 300 ms longer](../performance-0.6.0.md#overload) when a collector dies. | `floodwall bench` with the loads listed there |
-| When 20,000 floods begin within a second on one shard, other customers' floods [take up to 1.3 s](../performance-0.6.0.md#overload). If the machine is short of processors too, they take 4.5 s or more, and the victims up to 34 s. Of 50,000 victims, a few take up to 3.6 s. In [quick builds on one idle machine](../cost-of-the-fixes.md#the-whole-crowd), 7 to 27% of 20,000 victims took over 3 s, and other floods up to 1.4 s. | `known_issue_a_slow_replica_proves` |
+| When 20,000 floods begin within a second on one shard, other customers' floods [take up to 1.3 s](../performance-0.6.0.md#overload). If the machine is short of processors too, they take 4.5 s or more, and the victims up to 34 s. In [quick builds on one idle machine](../cost-of-the-fixes.md#the-whole-crowd), 7 to 27% of 20,000 victims took over 3 s, and other floods up to 1.4 s. | `known_issue_a_slow_replica_proves` |
 | Replicas with half the processor time that they need refuse breakdowns and history, and may end rules and save minutes late. | `known_issue_a_rationed_replica_drafts` |
 | Collectors with half the processor time that they need block a rare flood [after up to 3.9 s](../rations.md#collectors) (2 floods in 15 runs). On a crowded machine it was up to 7.4 s, with 25 of 612 floods late. In a surge, a collector with about half a core [took up to 8 s](../surges.md). | `known_issue_between_holes` |
 | A few windows [stay partial after a surge](../dossiers.md#measurements), with "deltas are missing", even on an idle machine. On a busy one, [storms](../final-check-0.6.0.md#the-final-runs) have made collectors give up 25 windows' counts, delayed detection past a second, and caused 503s. | [the checker's](../../checker/README.md) `surges --seed 60101`, and `storm-v4`, `thousand-floods` and `chance` with `--seed 60602` |
