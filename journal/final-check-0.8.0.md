@@ -101,18 +101,19 @@ The soaks' other findings were not traced. In the first, nine sets of matches le
 
 ## Long runs
 
-Each ran once, for 1,800 s, on the release build of the frozen code, on cores of its own but a shared disk. **All three failed, and none was vacuous.** Each showed a wrong answer, but none a loss, a wrong count, or a late, missed or false block. **The judging of both `load.py` records was stopped unfinished,** so attack records, and blocks and filters after faults, were not judged there.
+Each ran once, for 1,800 s, on the release build of the frozen code, on cores of its own but a shared disk. **All three failed, and none was vacuous.** Each showed a wrong answer, but none a loss, a wrong count, or a late, missed or false block. The judging of both `load.py` records was stopped for time, and run again whole on the same records.
 
 | run | result |
 | --- | --- |
 | the checker's `soak --seed 60601` | **Failed,** with six findings. Under 291 faults, 2,592 floods were blocked in 0.72 s at the median, 1.08 s at p99 and 1.32 s at most. Its routers were at most 65 ms late. |
-| `load.py --seed 70701 --faults rough` | **Failed,** with at least 109 breaches of three kinds, under 258 faults. |
-| `load.py --seed 80811 --faults rough --bgp` | **Failed,** with at least 31 breaches of four kinds, under 269 faults. |
+| `load.py --seed 70701 --faults rough` | **Failed,** with 114 breaches of six kinds, under 258 faults. Its slowest block took 1.74 s. |
+| `load.py --seed 80811 --faults rough --bgp` | **Failed,** with 38 breaches of seven kinds, under 269 faults. |
 
 **Wrong answers**
 
 - **Four of 546 flooded services lost 49 to 93% of their packets.** Each rule had matches that spared its service, and then gained `udp dst-port 443`, which is all of that service, for the rest of the flood. `collateral` became null. The checker files this under `Late`, but no deadline called for it. Each came within 2 s of a replica's return, three times from a cut that spanned the onset, and once from a restart. The cause is inferred: that replica lacks the target's usual traffic, and its choice is added to the others'.
 - In each `load.py` run, one total had four rules for three after its flood began with two controllers down. In one, that came before they returned, which the early pass's cause does not explain.
+- That second judging found twelve breaches in attack records, which have not been traced. Some peaks' and one volume's lower ends were above the truth, and that volume's record had more drops than the edges reported. One point of a curve was low and called complete. One attack had no incident, and one incident miscounted its attacks.
 
 **Late or refused answers**
 

@@ -15,6 +15,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | Narrower matches can [let a stopped mimic through](../final-check-0.8.0.md#seeds-fuzzers-and-installs) for up to 1.3 s, and a mixed flood with a mimic can pass for 3 s (5 of 2,000 seeds). | `known_issue_narrower_matches`, and seeds 5000890080 and 5000890130 |
 | With dual export, a burst of one second can be [missed](../final-check-0.8.0.md#seeds-fuzzers-and-installs) 7 s after the routers have stalled (1 of 2,000 seeds). | `known_issue_a_burst_is_blocked_soon_after` |
 | An attack's curve or peak can [lie outside its bounds](../final-check-0.8.0.md#seeds-fuzzers-and-installs) after an enforcer restarts while cut off, in a flood's last second, or as a row changes hands (3 of 2,000 seeds). | `known_issue_a_curve_holds`, and seeds 4000890247 and 4000890035 |
+| Under rough faults, [a few attack records](../final-check-0.8.0.md#long-runs) have a lower end above the truth, a low point that is called complete, or no incident (12 breaches in two soaks). They have not been traced. | `regressions/soak/load.py --seconds 1800 --faults rough`, with `--seed 70701`, and with `--seed 80811 --bgp` |
 | A damaged summary that has a total for links, but no links, [is accepted](../final-check-0.8.0.md#seeds-fuzzers-and-installs), and loses that total when it is encoded again. | the fuzzer `stored` |
 | A rule may [drop up to 15% of a service](../mimics-and-first-filters.md) where sparing it would pass over 15% of the flood, though its target would stay under the limit. The goal that 85% of a flood is dropped asks for that, and the promise to spare a service forbids it. | none |
 | If an sFlow agent's uptime stands still among other faults, [0.75 times a limit is blocked](../frozen-uptime.md#what-remains) in 6 of 16,000 runs. The guarantees allow under 1 in 1,000. | `known_issue_an_uptime_that_stands_still` |
