@@ -102,7 +102,7 @@ impl Intake {
     /// Gives up all that has yet to be read of a hole.
     pub(crate) fn skip(&mut self, hole: Range<Instant>) {
         (self.read_through, self.skips_until) = (self.read_through.max(hole.end), hole.end);
-        self.exporters.handle_overload(hole);
+        self.exporters.handle_hole(hole);
     }
 
     /// The socket has been read to its end. Before that reading began, at some point in `asked`, it said that
