@@ -139,7 +139,7 @@ fn is_proxied(request: &Parts) -> bool {
 }
 
 /// Metrics show the carrier's routers and traffic, so only a program on this machine needs no token.
-pub async fn admit_scraper(scrapers: &impl Scrapers, request: &Parts) -> Result<Shown, Response> {
+async fn admit_scraper(scrapers: &impl Scrapers, request: &Parts) -> Result<Shown, Response> {
     let is_near = request.extensions.get().is_some_and(|IsLocal(it)| *it) && !is_proxied(request);
     match scrapers.admit(&request.headers).await {
         Err(refusal) if refusal.status() == StatusCode::FORBIDDEN => Err(refusal),

@@ -2,9 +2,14 @@
 
 use std::net::IpAddr;
 
-use floodwall_model::{Link, Portion, Selector, Volume};
+use floodwall_model::{Epoch, Link, Portion, Selector, Time, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+
+/// A flow that began before its address changed hands can be exported for about this long.
+pub const HANDOVER_SECONDS: Epoch = 60;
+/// Collectors know when the flows of so many seconds' specimens began.
+const TIMED_SECONDS: Epoch = 10;
 
 /// Which of a collector's specimens are wanted. Each condition that is given must hold.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +23,8 @@ pub struct Draw {
     pub link: Option<(Vec<IpAddr>, u32)>,
     /// It arrived in the last so many seconds, up to ten minutes.
     pub seconds: u16,
+    /// Its flows began at this time or later. Only the last ten seconds can be asked for so.
+    pub since: Option<Time>,
     /// The most specimens to send.
     pub most: u16,
     /// Asks for each row's traffic too: what these hit of it, or all of it if there are none.
@@ -28,6 +35,16 @@ impl Draw {
     pub fn of_link(link: &Link<'_>, hit_by: Vec<Selector>, seconds: u16) -> Self {
         let link = Some((link.router.addresses().collect(), link.id.index));
         Self { link, by_row: Some(hit_by), seconds, ..Self::default() }
+    }
+
+    /// The same question, less all that may have passed before a second. `None` if nothing is left.
+    pub fn not_before(self, first: Epoch, now: Epoch) -> Option<Self> {
+        let (asked, clear) = (Epoch::from(self.seconds), now - first - HANDOVER_SECONDS);
+        if clear >= asked || clear > TIMED_SECONDS {
+            return Some(Self { seconds: clear.min(asked) as u16, ..self });
+        }
+        let seconds = (now - first).min(asked).min(TIMED_SECONDS);
+        (seconds > 0).then(|| Self { seconds: seconds as u16, since: Some(Time::start_of(first)), ..self })
     }
 }
 
@@ -74,4 +91,14 @@ pub struct Specimen {
     pub host: IpAddr,
     /// `None` if the collector no longer hears it.
     pub exporter: Option<IpAddr>,
+}
+
+#[test]
+fn a_question_reaches_back_to_no_flow_from_before_a_handover() {
+    let asked = |age: Epoch| {
+        let draw = Draw { seconds: 75, ..Draw::default() }.not_before(1000, 1000 + age)?;
+        Some((draw.seconds, draw.since.map(Time::epoch)))
+    };
+    assert_eq!([0, 3, 70].map(asked), [None, Some((3, Some(1000))), Some((10, Some(1000)))]);
+    assert_eq!([71, 135, 900].map(asked), [Some((11, None)), Some((75, None)), Some((75, None))]);
 }

@@ -70,11 +70,12 @@ impl Watcher {
     async fn report(
         &self,
         mut news: Vec<WarningNews>,
-        plan: &Plan,
-        draw: impl Fn(&Finding) -> Option<Draw>,
+        draw: impl Fn(&Finding, &Plan) -> Option<Draw>,
     ) -> bool {
+        // An earlier plan may give a customer what has since become another's.
+        let Some(plan) = &self.plan() else { return false };
         let findings = news.iter_mut().filter_map(|it| match it {
-            WarningNews::Found(finding) => Some((draw(finding)?, finding)),
+            WarningNews::Found(finding) => Some((draw(finding, plan)?, finding)),
             WarningNews::Ended(..) => None,
         });
         let describe = async |(draw, finding): (Draw, &mut Box<Finding>)| {

@@ -50,14 +50,14 @@ pub(crate) async fn run(watcher: &Watcher) {
             let new = || Cursors { new: first, settled: first, links: FullLinks::default() };
             cursors.get_or_insert_with(new).advance(watcher, &plan, latest).await;
         }
-        let (unwatched, find) = (FullLinks::default(), plan.policy.exporters.link_finder());
+        let unwatched = FullLinks::default();
         let links = cursors.as_ref().map_or(&unwatched, |it| &it.links);
         let news = links.news(&plan, &watcher.warnings());
-        let draw = |finding: &Finding| {
+        let draw = |finding: &Finding, plan: &Plan| {
             let Concern::Link(id) = finding.warning.concern else { return None };
-            Some(Draw::of_link(&find(id)?, Vec::new(), DESCRIBED_SECONDS))
+            Some(Draw::of_link(&plan.policy.exporters.link_finder()(id)?, Vec::new(), DESCRIBED_SECONDS))
         };
-        watcher.report(news, &plan, draw).await;
+        watcher.report(news, draw).await;
     }
 }
 

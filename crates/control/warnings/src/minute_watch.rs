@@ -9,7 +9,7 @@ use floodwall_controller::Handle;
 use floodwall_model::{Epoch, Plan, Time};
 use floodwall_query::{CustomersMinute, Error};
 use floodwall_rules::{Concern, Finding, WarningNews};
-use floodwall_wire::draw::Draw;
+use floodwall_wire::draw::{Draw, HANDOVER_SECONDS};
 use floodwall_wire::query::{Peaks, Subject};
 
 use crate::baseline::{History, Tenure};
@@ -87,7 +87,7 @@ pub(crate) async fn run(watcher: &Watcher) {
         if let Err(error) = cursor.advance(watcher, &plan).await {
             tracing::debug!(%error, "cannot judge the saved minutes yet");
         } else {
-            report(watcher, cursor.judge.news(&plan, &watcher.warnings()), &plan).await;
+            report(watcher, cursor.judge.news(&plan, &watcher.warnings())).await;
         }
     }
 }
@@ -135,24 +135,35 @@ impl Cursor {
     }
 }
 
+/// A customer reads its own warnings, so they describe only the time since it last gained any of those addresses.
+fn of_own_time(draw: Draw, controller: &Handle, plan: &Plan) -> Option<Draw> {
+    let (name, now) = (draw.customer.as_ref()?, controller.now().epoch());
+    let within = if let [only] = draw.networks[..] { Some(only) } else { None };
+    let seconds = now - Epoch::from(draw.seconds) - HANDOVER_SECONDS..now;
+    let gained_in = controller.registry(|it| it.tenure().last_gain(name, within, plan, seconds));
+    let held = controller.holding_of(name);
+    draw.not_before(gained_in.unwrap_or(0).max(held.since).max(held.restored_in), now)
+}
+
 /// All are raised at once, and the first that lack a description then get one.
-async fn report(watcher: &Watcher, news: Vec<WarningNews>, plan: &Plan) {
+async fn report(watcher: &Watcher, news: Vec<WarningNews>) {
     let lacks_description =
         |it: &Finding| watcher.warnings().of(&it.warning.concern).is_none_or(|it| it.description.is_none());
-    let draw = |finding: &Finding| {
+    let draw = |finding: &Finding, plan: &Plan| {
         let own = plan.customers.rows().iter().filter(|row| row.customer == finding.customer);
         let (networks, seconds) = match finding.warning.concern {
             _ if !lacks_description(finding) => return None,
             Concern::NearLimit(row) => (vec![row], DESCRIBED_SECONDS[1]),
             _ => (own.map(|row| row.prefix).collect(), DESCRIBED_SECONDS[0]),
         };
-        Some(Draw { networks, customer: Some(finding.customer.clone()), seconds, ..Draw::default() })
+        let draw = Draw { networks, customer: Some(finding.customer.clone()), seconds, ..Draw::default() };
+        of_own_time(draw, &watcher.controller, plan)
     };
     let undescribed =
         news.iter().filter(|it| matches!(it, WarningNews::Found(finding) if lacks_description(finding)));
     let later = Vec::from_iter(undescribed.take(MOST_DESCRIBED).skip(DESCRIBED_AT_ONCE).cloned());
-    let mut is_committed = watcher.report(news, plan, draw).await;
+    let mut is_committed = watcher.report(news, draw).await;
     for some in later.chunks(DESCRIBED_AT_ONCE) {
-        is_committed = is_committed && watcher.report(some.into(), plan, draw).await;
+        is_committed = is_committed && watcher.report(some.into(), draw).await;
     }
 }

@@ -13,7 +13,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use floodwall_model::{Count, Epoch};
-use floodwall_node::http::{OPEN_METRICS, Shown, admit_scraper};
+use floodwall_node::http::{OPEN_METRICS, Scrapers, Shown};
 use floodwall_sketch::{By, Question, Scope};
 use floodwall_wire::query::Status;
 
@@ -41,7 +41,8 @@ async fn serve(api: Api, page: Page, request: Parts) -> Response {
         let api = api.clone();
         async move { (read(api).await, SHARED_FOR) }
     };
-    match admit_scraper(&api.gate, &request).await {
+    // A proxy on this machine can send the same request as a local scraper, so that needs a token too.
+    match api.gate.admit(&request.headers).await {
         Ok(Shown::All) => page
             .get(&(), load)
             .await

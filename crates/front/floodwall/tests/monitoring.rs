@@ -103,6 +103,7 @@ fn prometheus_scrapes_every_node_fills_every_panel_and_notices_a_dead_shard() {
             {"job_name": "floodwall", "file_sd_configs": [{"files": ["targets.json"]}]},
             {
                 "job_name": "floodwall-customers", "metrics_path": "/metrics/customers",
+                "authorization": {"credentials": cluster.succeed(&["token", "--read-only"]).trim()},
                 "file_sd_configs": [{"files": ["targets.json"]}],
                 "relabel_configs": [{"source_labels": ["role"], "regex": "controller", "action": "keep"}],
             },

@@ -261,6 +261,9 @@ fn metrics_need_a_token_that_is_no_customers_unless_they_are_asked_for_on_the_no
     }
     eventually("a named token to read them", || is_shown(SERVER, &[proxied, &named]).then_some(()));
     eventually("a customer to be refused", || (!is_shown(SERVER, &[&customer])).then_some(()));
+    let url = format!("{}/metrics/customers", cluster.node(SERVER).http);
+    let page = Command::new("curl").args(["-si", "--noproxy", "*", &url]).output().unwrap();
+    assert!(page.stdout.starts_with(b"HTTP/1.1 401"), "the customers' own always need one");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use floodwall_model::{Epoch, LinkId, Plan};
-use floodwall_wire::draw::Draw;
+use floodwall_wire::draw::{Draw, HANDOVER_SECONDS};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -17,8 +17,6 @@ use crate::confine::Tenant;
 use crate::offload::offload;
 use crate::{Api, Error};
 
-/// A flow that began before its address changed hands can be exported for about this long.
-const HANDOVER_SECONDS: Epoch = 60;
 const SHARED_FOR: Life = Life::millis(1000, 1000);
 
 /// How far back a description goes.

@@ -14,7 +14,7 @@ use floodwall_wire::dual::Source;
 use super::Forwarder;
 use super::address::Address;
 use super::chains::Groups;
-use super::specimens::{KEPT, Specimens};
+use super::specimens::{KEPT, Kept, Specimens};
 use crate::slice_of;
 
 /// Of more specimens than this, ever fewer are looked at.
@@ -65,7 +65,13 @@ impl Sifter<'_> {
         let networks = &self.draw.networks;
         let groups =
             if networks.is_empty() { Groups::ALL } else { Groups::of::<A>(networks.iter().copied()) };
-        kept.read(&groups, times, |_| true, |it| self.offer(it.portion, { it.host }.into(), it.source))
+        let since = self.draw.since.map(slice_of);
+        let offer = |it: Kept<A>| {
+            if since.is_none_or(|since| it.first_slice(times.0) > since) {
+                self.offer(it.portion, { it.host }.into(), it.source);
+            }
+        };
+        kept.read(&groups, times, |_| true, offer)
     }
 
     fn finish(mut self, heard_ms: i64) -> Drawn {
@@ -118,7 +124,7 @@ impl Forwarder {
         let asked_ms = 1000 * i64::from(draw.seconds);
         // The period that has yet to end takes up to one of those that are asked for.
         let (known, entries) = self.profile.latest(asked_ms / PERIOD_MS - 1);
-        let (heard_ms, read) = if asked_ms > KEPT * SLICE_MS && known * PERIOD_MS > KEPT * SLICE_MS {
+        let (heard_ms, read) = if draw.since.is_none() && asked_ms.min(known * PERIOD_MS) > KEPT * SLICE_MS {
             let offer = |Sampled { portion, host, source, .. }| sifter.offer(portion, host, source);
             (known * PERIOD_MS, entries.map(offer).count())
         } else {
