@@ -17,6 +17,8 @@ pub struct EdgeReport {
     /// The versions of the rule set that the edge has installed, but for what it `lacks`, since the last report, and when, oldest
     /// first. The current one is repeated each second, and earlier ones for a controller that was away.
     pub installed: Vec<(u64, Time)>,
+    /// Set while changes wait for slow routers. `installed` then stays at the version before the oldest of them.
+    pub queued: Option<Queued>,
     pub lacks: Lacks,
     /// Set in the first report after a second has ended.
     pub drops: Option<Drops>,
@@ -45,6 +47,14 @@ pub struct EdgeReport {
     /// The controllers that the enforcer cannot reach. The others pass the report on to them: a leader that
     /// never heard of an edge's drops would take a working block for the end of its flood.
     pub pass_to: Vec<NodeName>,
+}
+
+/// How far a paced edge has come with the filters of the newest rule set that it knows. Its ends may all be waiting.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Queued {
+    pub version: u64,
+    /// The targets whose filters are not yet as they are in that version.
+    pub waiting: Vec<IpNet>,
 }
 
 /// What an edge's counters say of the traffic that its filters match.

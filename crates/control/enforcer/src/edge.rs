@@ -93,6 +93,11 @@ trait Edge {
         0
     }
 
+    /// How many routes it holds for each destination.
+    fn routes_held(&self) -> BTreeMap<IpNet, usize> {
+        BTreeMap::new()
+    }
+
     /// The destinations of the routes that divert.
     fn diversions(&self, _: &Filters, _: Terms<'_>) -> BTreeSet<IpNet> {
         BTreeSet::new()
@@ -275,10 +280,12 @@ impl Keeper {
     async fn simulate(mut self) -> Infallible {
         while let Some(order) = self.next_order(true).await {
             let (version, is_current) = (order.version, order.authority == Authority::Current);
+            let queued = order.queued.clone();
             self.handle_order(order);
             let (changed, now) = (std::mem::take(&mut self.changed), self.handle.clock.now());
             let is_cleared = version < self.handle.installed().version();
             self.handle.installed().handle_installed(&self.filters, changed, version, now);
+            self.handle.installed().handle_queued(queued);
             self.handle.is_current.send_replace(is_current);
             self.done.send_replace(());
             if is_cleared {
@@ -306,6 +313,10 @@ impl Keeper {
             if let Some(queue) = &mut self.queue {
                 let free = edge.routes().map(|(needed, allowed)| allowed.saturating_sub(needed));
                 queue.handle_round(self.handle.clock.instant() - began, edge.take_sent(), free);
+                if let Some(order) = &self.order {
+                    queue.cut_up =
+                        if order.trusted.is_empty() { BTreeMap::new() } else { edge.routes_held() };
+                }
             }
             let error = result.unwrap_or(Err(EdgeError::Timeout)).err();
             let failure = error.as_ref().map(EdgeError::to_string);
@@ -388,6 +399,7 @@ impl Keeper {
         let changed = filters.keys().copied().chain(gone.into_iter().filter(|_| terms.prune)).collect();
         self.changed.clear();
         installed.handle_installed(filters, changed, version, now);
+        installed.handle_queued(order.queued.clone().filter(|_| version.is_some()));
         let carried = |it: &Arc<Filter>| {
             lacks.get(&it.target).map_or_else(|| Some(edge.form(it).clone()), |lack| lack.carried.clone())
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
@@ -24,6 +24,7 @@ use tokio::sync::watch;
 use crate::edge::effect;
 use crate::installed::Installed;
 use crate::listed::Listed;
+use crate::listings::Listings;
 use crate::metrics::Metrics;
 use crate::pollers::{MOST_POLLERS, Of, Poller, Source};
 
@@ -40,6 +41,7 @@ pub struct Handle {
     /// A simulated edge has been given the current set since the start.
     pub(crate) is_current: watch::Sender<bool>,
     pub(crate) listed: Listed,
+    pub(crate) listings: Arc<Listings>,
     pub(crate) near: Arc<OnceLock<Vec<NodeName>>>,
 }
 
@@ -195,6 +197,17 @@ struct FilterBody<'a> {
 
 async fn filters(State(handle): State<Handle>) -> Response {
     handle.catch_up().await;
+    match handle.listings.get(listing(&handle)).await {
+        Some(body) => ([(header::CONTENT_TYPE, "application/json")], body).into_response(),
+        None => refuse(StatusCode::SERVICE_UNAVAILABLE, "busy with slow readers; try again".into()),
+    }
+}
+
+fn refuse(status: StatusCode, error: String) -> Response {
+    (status, Json(json!({ "error": error }))).into_response()
+}
+
+async fn listing(handle: &Handle) -> Vec<u8> {
     let filters = handle.list().await;
     let bodies = filters.iter().map(|InstalledFilter { filter, installed_at, dropped }| {
         let (action, rate_limit_bps) = match filter.actions()[0] {
@@ -217,7 +230,7 @@ async fn filters(State(handle): State<Handle>) -> Response {
         }
     });
     let edge = handle.installed().binding.settings.kind();
-    Json(FiltersBody { edge, filters: bodies.collect() }).into_response()
+    serde_json::to_vec(&FiltersBody { edge, filters: bodies.collect() }).expect("filters have a JSON form")
 }
 
 #[derive(Deserialize)]
@@ -241,8 +254,6 @@ struct DropBody<'a> {
 }
 
 async fn drops(State(handle): State<Handle>, from: Option<Extension<SocketAddr>>, body: Bytes) -> Response {
-    let refuse =
-        |status: StatusCode, error: String| (status, Json(json!({ "error": error }))).into_response();
     // Reports from outside would count twice.
     if handle.installed().binding.settings.has_counters() {
         return refuse(StatusCode::CONFLICT, "this edge reads its own drop counters".into());

@@ -7,7 +7,7 @@ use floodwall_config::edge::Settings;
 use floodwall_model::{Epoch, Filter, Instant, Mitigation, Time, Volume};
 use floodwall_policy as policy;
 use floodwall_wire::drops::{Drops, Scope};
-use floodwall_wire::edge::{Counting, EdgeReport, INSTALLATIONS, Lacks};
+use floodwall_wire::edge::{Counting, EdgeReport, INSTALLATIONS, Lacks, Queued};
 use ipnet::IpNet;
 use smallvec::SmallVec;
 
@@ -17,6 +17,8 @@ use crate::pollers::{Of, POSTED_WITHIN, Pollers, Source};
 use crate::wanted::{Filters, Wanted};
 
 const MOST_LACKING: usize = 256;
+/// All edges together list about so many waiting filters. One with more than its share reports only the version that it has whole.
+const MOST_QUEUED: usize = 120_000;
 
 #[derive(Debug)]
 pub(crate) struct Entry {
@@ -70,6 +72,7 @@ pub(crate) struct Installed {
     pub(crate) shortfall: Option<Shortfall>,
     /// How many rules would leave it enough routes free, if that is fewer than it has.
     pub(crate) room_for: Option<u32>,
+    queued: Option<Queued>,
     is_shortfall_new: bool,
     /// The edge has answered since the enforcer started, so it may have been given filters.
     pub(crate) has_answered: bool,
@@ -154,6 +157,11 @@ impl Installed {
     pub(crate) fn handle_shortfall(&mut self, shortfall: Option<Shortfall>) {
         self.is_shortfall_new |= shortfall != self.shortfall;
         self.shortfall = shortfall;
+    }
+
+    pub(crate) fn handle_queued(&mut self, queued: Option<Queued>) {
+        self.is_shortfall_new |= queued != self.queued;
+        self.queued = queued;
     }
 
     pub(crate) fn handle_room(&mut self, room_for: Option<u32>) {
@@ -301,6 +309,10 @@ impl Installed {
         };
         EdgeReport {
             installed,
+            queued: self
+                .queued
+                .clone()
+                .filter(|it| it.waiting.len() <= MOST_LACKING.max(MOST_QUEUED / edges.max(1))),
             lacks,
             free_routes: self.free_routes,
             coarse: self.coarse.clone(),

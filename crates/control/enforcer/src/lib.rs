@@ -14,6 +14,7 @@ mod handle;
 mod installed;
 mod kept;
 mod listed;
+mod listings;
 mod meter;
 mod metrics;
 mod pollers;

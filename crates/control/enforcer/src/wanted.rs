@@ -10,7 +10,7 @@ use std::sync::Arc;
 use floodwall_model::{ClassSet, Filter, Instant, NodeName, Plan, Role, Time};
 use floodwall_node::RuleFeed;
 use floodwall_policy::{self as policy, Forbidden, Guard, is_fresh};
-use floodwall_wire::edge::Orphan;
+use floodwall_wire::edge::{Orphan, Queued};
 use floodwall_wire::rules::{Advice, Provisional, ProvisionalFilter, RuleUpdate};
 use floodwall_wire::veto::Vetoes;
 use ipnet::IpNet;
@@ -52,6 +52,13 @@ fn is_needless(filter: &Filter, committed: &ByTarget<Arc<Filter>>) -> bool {
     narrowest_cover(filter, committed).is_some_and(|it| committed[&it].action == filter.action)
 }
 
+/// Whose first filter a change is. The greater goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Haste {
+    Cover,
+    Flood,
+}
+
 /// How what an edge should hold has changed since the last order.
 #[derive(Clone, Debug)]
 pub(crate) struct Order {
@@ -66,8 +73,10 @@ pub(crate) struct Order {
     pub(crate) budget: Budget,
     /// More targets that may take the last tenth of the budget.
     pub(crate) large: Vec<IpNet>,
-    /// The targets whose changes are for one new flood each.
-    pub(crate) urgent: Vec<IpNet>,
+    /// The targets whose changes are for new floods.
+    pub(crate) urgent: Vec<(IpNet, Haste)>,
+    /// Set while a paced edge holds changes back.
+    pub(crate) queued: Option<Queued>,
     /// How many filters there are now, whether or not this kind of edge holds them.
     pub(crate) rules: usize,
 }
@@ -100,7 +109,7 @@ pub(crate) struct Wanted {
     refused: BTreeMap<IpNet, Forbidden>,
     changes: Vec<(IpNet, Option<Arc<Filter>>)>,
     large: Vec<IpNet>,
-    urgent: Vec<IpNet>,
+    urgent: Vec<(IpNet, Haste)>,
     changed: bool,
 }
 
@@ -264,6 +273,7 @@ impl Wanted {
             },
             large: std::mem::take(&mut self.large),
             urgent: std::mem::take(&mut self.urgent),
+            queued: None,
             rules: self.filters.len(),
         })
     }
@@ -414,7 +424,7 @@ impl Wanted {
                 self.filters.get(&target).is_some_and(|held| held.answer().holds(&new.filter.matching()));
             self.provisional.insert(new, committed);
             if !is_held {
-                self.urgent.extend((!is_cover).then_some(target));
+                self.urgent.push((target, if is_cover { Haste::Cover } else { Haste::Flood }));
                 self.refresh(target);
             }
         }

@@ -9,6 +9,7 @@ use floodwall_model::{Abilities, Epoch, Instant, NodeName, Plan, Role, Time, Vol
 use floodwall_wire::edge::{EdgeReport, INSTALLATIONS, Lacks};
 use ipnet::IpNet;
 
+use crate::ahead::Ahead;
 use crate::summed::Summed;
 use crate::{Context, Ledger, Rule};
 
@@ -20,6 +21,7 @@ const STALL_MS: i64 = 10_000;
 #[derive(Debug, Default)]
 pub(crate) struct Edge {
     installed: VecDeque<(u64, Time)>,
+    ahead: Ahead,
     /// The filters of its version that are not in effect.
     lacks: Lacks,
     /// The filters that it lacked for a while, and since when it has had each.
@@ -62,6 +64,7 @@ impl Edge {
             }
         }
         self.installed.drain(..self.installed.len().saturating_sub(INSTALLATIONS));
+        self.ahead.handle_report(report.queued.as_ref(), context.now);
         if let Some(drops) = &report.drops {
             self.summed.take_if(|_| !report.are_drops_shared);
             self.reported.insert(drops.epoch);
@@ -93,7 +96,8 @@ impl Edge {
         if self.lacks.contains(rule.target()) {
             return Some(false);
         }
-        self.version().map(|version| version >= rule.version)
+        self.version()
+            .map(|version| version >= rule.version || self.ahead.since(rule.target(), rule.version).is_some())
     }
 
     /// How many rules it has said are not wholly in effect.
@@ -117,7 +121,8 @@ impl Edge {
 
     /// Since when it has had a target's filter in effect as it was in `version` or later.
     fn in_effect_since(&self, target: IpNet, version: u64) -> Option<Time> {
-        let given = self.installed_at(version).filter(|_| !self.lacks.contains(target))?;
+        let given = self.installed_at(version).into_iter().chain(self.ahead.since(target, version)).min();
+        let given = given.filter(|_| !self.lacks.contains(target))?;
         Some(given.max(self.recovered_at).max(self.made_good.get(&target).copied().unwrap_or(given)))
     }
 
@@ -200,6 +205,15 @@ impl Edges {
     /// The version that every edge has. With no edges, that is none.
     pub(crate) fn common_version(&self) -> u64 {
         self.by_name.values().map(|edge| edge.version().unwrap_or(0)).min().unwrap_or(0)
+    }
+
+    /// The version of which every edge may have some filters.
+    pub(crate) fn commonly_known_version(&self) -> u64 {
+        self.by_name
+            .values()
+            .map(|edge| edge.version().max(edge.ahead.version()).unwrap_or(0))
+            .min()
+            .unwrap_or(0)
     }
 
     /// When the last edge had a target's filter of some version in effect, if all have.

@@ -135,12 +135,19 @@ impl Decider {
         let ledger = context.ledger;
         let version = self.edges.common_version().min(ledger.version());
         let is_news = ledger.installed_version() < version.min(self.installations.last_change);
+        let known = self.edges.commonly_known_version();
         let rules: Vec<_> = (self.installations.in_turn(ledger))
-            .filter(|rule| rule.installed_at.is_none() && rule.first_version <= version)
+            .filter(|rule| rule.installed_at.is_none() && rule.first_version <= known)
             .filter_map(|rule| {
                 Some((rule.target(), self.edges.installed_at(rule.target(), rule.first_version)?))
             })
             .collect();
+        // A paced edge can have a rule ahead of older changes.
+        let newest =
+            rules.iter().filter_map(|(target, _)| ledger.rule(*target)).map(|it| it.first_version).max();
+        if newest > Some(version) {
+            return Some(Command::InstalledAhead { known: known.min(ledger.version()), rules });
+        }
         (!rules.is_empty() || is_news).then_some(Command::Installed { version, rules })
     }
 }

@@ -5,6 +5,7 @@
 //! [`Counts`] of quiet seconds, and says which commands the leader should propose. [`policy`] says what may be blocked at all,
 //! and the enforcers consult it again.
 
+mod ahead;
 mod attack;
 mod budget;
 mod command;

@@ -1,7 +1,7 @@
 //! The changes that wait for an edge with a stated `routes_per_second`. Nothing here does I/O.
 //!
 //! A router works through its updates in turn, so what has been sent can be neither overtaken nor taken back. Changes therefore
-//! wait here, and the routers get only as many as keep them busy. A new flood's filter passes a storm's covers, and one that a
+//! wait here, and the routers get only as many as keep them busy. A new flood's filter passes every other change, and one that a
 //! cover replaces meanwhile is never sent.
 
 use std::cmp::Reverse;
@@ -12,10 +12,11 @@ use std::time::Duration;
 use floodwall_config::edge::Settings;
 use floodwall_model::{Filter, Instant};
 use floodwall_policy::{self as policy, Guard};
+use floodwall_wire::edge::Queued;
 use ipnet::IpNet;
 
 use super::bgp;
-use crate::wanted::{Authority, Filters, Order, covers};
+use crate::wanted::{Authority, Filters, Haste, Order, covers};
 
 /// A real edge is given work for twice as long as its last round took, within these bounds.
 const AHEAD: [Duration; 2] = [Duration::from_millis(30), Duration::from_millis(300)];
@@ -29,11 +30,17 @@ const MOST_MISJUDGED: usize = 4;
 /// The first goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Turn {
-    /// A single flood's, or an operator's. The newest goes first, since a crowd ahead of it is another customer's.
-    Urgent(Reverse<u64>),
-    /// The plan demands it. One plan can demand thousands, which no single flood may wait for.
+    /// A single new flood's. The newest goes first, since a crowd ahead of it is another customer's.
+    Flood(Reverse<u64>),
+    /// A new storm's.
+    Cover(u64),
+    /// The plan demands it.
     Demanded(Reverse<u64>),
-    Block(u64),
+    /// A flood's first filter, of which the edge has heard only by its commit.
+    Missed(u64),
+    /// An operator's. The newest goes first, so that a person need not wait for a script.
+    Ordered(Reverse<u64>),
+    Change(u64),
     End,
     /// A wider filter does the same to that traffic, so the change lets nothing through and stops nothing.
     Hidden,
@@ -45,7 +52,7 @@ struct Waiting {
     order: u64,
     /// The last version of the rule set that the edge has without it.
     version: Option<u64>,
-    is_urgent: bool,
+    haste: Option<Haste>,
     is_large: bool,
 }
 
@@ -70,6 +77,8 @@ pub(super) struct Queue {
     reckoned: usize,
     /// How many more the edge has room for, if it counts routes.
     free_routes: Option<usize>,
+    /// How many routes the edge holds for each destination, if it cuts drops up around trusted sources.
+    pub(super) cut_up: BTreeMap<IpNet, usize>,
 }
 
 impl Queue {
@@ -87,6 +96,7 @@ impl Queue {
             idle_at: Instant::default(),
             reckoned: 0,
             free_routes: None,
+            cut_up: BTreeMap::new(),
         }
     }
 
@@ -114,17 +124,17 @@ impl Queue {
                 self.pass_on(target, filter, &mut order);
                 continue;
             }
-            let is_urgent = filter.as_ref().is_some_and(|it| it.manual.is_some());
-            let new = Waiting { filter: None, order: number, version, is_urgent, is_large: false };
+            let new = Waiting { filter: None, order: number, version, haste: None, is_large: false };
             let waiting = self.waiting.entry(target).or_insert(new);
             if !is_alike(waiting.filter.as_ref(), filter.as_ref()) {
                 waiting.order = number;
             }
-            (waiting.filter, waiting.is_urgent) = (filter, waiting.is_urgent || is_urgent);
+            waiting.haste = waiting.haste.filter(|_| filter.is_some());
+            waiting.filter = filter;
         }
-        urgent
-            .into_iter()
-            .for_each(|target| _ = self.waiting.entry(target).and_modify(|it| it.is_urgent = true));
+        for (target, haste) in urgent {
+            self.waiting.entry(target).and_modify(|it| it.haste = it.haste.max(Some(haste)));
+        }
         order.large.retain(|target| self.waiting.get_mut(target).map(|it| it.is_large = true).is_none());
         (self.last, self.has_news) = (Some((number, order)), true);
         self.turns.clear();
@@ -164,7 +174,7 @@ impl Queue {
             self.idle_at = self.idle_at.max(now);
         }
         while let Some(&(turn, target)) = self.turns.last() {
-            let is_real_news = matches!(turn, Turn::Urgent(_)) && self.settings.device().is_some();
+            let is_real_news = matches!(turn, Turn::Flood(_)) && self.settings.device().is_some();
             if self.is_paced && self.idle_at > now + self.ahead + URGENT_AHEAD * is_real_news.into() {
                 break;
             }
@@ -175,6 +185,9 @@ impl Queue {
         if !self.is_paced {
             (self.idle_at, self.reckoned, self.is_paced) = (now, 0, order.authority == Authority::Current);
         }
+        let waiting = self.waiting.iter().filter(|(_, it)| it.filter.is_some()).map(|(target, _)| *target);
+        let newest = order.version.filter(|_| !self.waiting.is_empty());
+        order.queued = newest.map(|version| Queued { version, waiting: waiting.collect() });
         order.version = self.waiting.values().map(|it| it.version).fold(order.version, Option::min);
         order.rules = self.held.len();
         Some(order)
@@ -187,26 +200,37 @@ impl Queue {
 
     fn turn(&self, target: IpNet, guard: &Guard) -> Turn {
         let (waiting, held) = (&self.waiting[&target], self.held.get(&target));
+        let hasty = waiting.haste.map(|haste| match haste {
+            Haste::Flood => Turn::Flood(Reverse(waiting.order)),
+            Haste::Cover => Turn::Cover(waiting.order),
+        });
         let changes_spared =
             held.zip(waiting.filter.as_ref()).is_some_and(|(old, new)| old.except != new.except);
         if changes_spared || held.is_some_and(|it| guard.correct(it) != Ok(None)) {
-            let turn = if waiting.is_urgent { Turn::Urgent } else { Turn::Demanded };
-            return turn(Reverse(waiting.order));
+            return hasty.unwrap_or(Turn::Demanded(Reverse(waiting.order)));
         }
         let both = || waiting.filter.iter().chain(held);
         let classes = both().map(|it| it.touched()).reduce(|new, old| new | old).unwrap_or_default();
         let does_the_same = |wider: &Arc<Filter>| {
             covers(wider, target, classes) && both().all(|it| it.action == wider.action)
         };
-        let wanted = |net| self.waiting.get(&net).map_or(self.held.get(&net), |it| it.filter.as_ref());
+        // A flood cannot rely on a wider filter that has a long wait ahead of it.
+        let wanted = |net| match self.waiting.get(&net) {
+            Some(wider) if hasty.is_some() && wider.haste.is_none() => {
+                wider.filter.as_ref().filter(|it| it.manual.is_none())
+            }
+            wider => wider.map_or(self.held.get(&net), |it| it.filter.as_ref()),
+        };
         let is_plain = |it: &Arc<Filter>| it.manual.is_none() && it.step() == Default::default();
         let is_hidden =
             waiting.filter.iter().all(is_plain) && self.wider(target).filter_map(wanted).any(does_the_same);
-        match waiting.filter {
+        match (&waiting.filter, hasty) {
             _ if is_hidden => Turn::Hidden,
-            None => Turn::End,
-            Some(_) if waiting.is_urgent => Turn::Urgent(Reverse(waiting.order)),
-            Some(_) => Turn::Block(waiting.order),
+            (None, _) => Turn::End,
+            (_, Some(turn)) => turn,
+            (Some(new), _) if new.manual.is_some() => Turn::Ordered(Reverse(waiting.order)),
+            _ if held.is_none() => Turn::Missed(waiting.order),
+            _ => Turn::Change(waiting.order),
         }
     }
 
@@ -225,8 +249,9 @@ impl Queue {
         let Some(Waiting { filter, is_large, .. }) = self.waiting.remove(&target) else { return };
         let [old, new] =
             [self.held.get(&target), filter.as_ref()].map(|it| it.map_or(0, |it| self.routes(it)));
-        self.idle_at = self.idle_at + self.time_for(old.max(new));
-        self.reckoned += old.max(new);
+        let updates = old.max(new).max(self.cut_up.remove(&target).unwrap_or(0));
+        self.idle_at = self.idle_at + self.time_for(updates);
+        self.reckoned += updates;
         self.free_routes = self.free_routes.map(|free| (free + old).saturating_sub(new));
         if filter.is_none() {
             // No filter goes before those that take over its floods.
@@ -288,8 +313,22 @@ mod tests {
             budget: Budget { ordinary: 2700, all: 3000 },
             large: Vec::new(),
             urgent: Vec::new(),
+            queued: None,
             rules: 0,
         }
+    }
+
+    #[test]
+    fn ends_are_reckoned_at_the_routes_that_their_drops_were_cut_into() {
+        let settings = "kind = 'bgp'\napi = '127.0.0.1:1'\nflowspec = {}\nroutes_per_second = 250";
+        let (mut queue, now) = (Queue::new(toml::from_str(settings).unwrap(), Filters::new()), Instant(0));
+        let hosts = || net("10.0.0.0/24").subnets(32).unwrap();
+        queue.handle_order(order(1, hosts()), now);
+        queue.poll(now);
+        queue.cut_up = hosts().map(|host| (host, 33)).collect();
+        let changes = hosts().map(|host| (host, None)).collect();
+        queue.handle_order(Order { changes, ..order(2, hosts()) }, now);
+        assert_eq!(queue.poll(now).unwrap().changes.len(), 1);
     }
 
     #[test]

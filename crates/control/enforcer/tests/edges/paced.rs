@@ -1,6 +1,6 @@
 //! An edge whose routers install only so many routes a second.
 
-use floodwall_model::{Action, Class, Filter};
+use floodwall_model::{Action, Class, ClassSet, Filter, Manual, ManualMatch};
 
 use crate::rig::*;
 
@@ -136,4 +136,27 @@ async fn a_restart_does_not_make_the_filters_wait_again() {
     rig.restart(|world| world.restore_disk(ENFORCER, Default::default())).await;
     until(true, || !rig.targets().is_empty()).await;
     assert_eq!(rig.targets().len(), 100);
+}
+
+fn ordered(filters: Vec<Filter>) -> Vec<Filter> {
+    let matches = vec![ManualMatch::new("tcp dst-port 23".parse().unwrap(), None, 2)];
+    let manual = Some(Manual { matches, ..Manual::default() }.into());
+    filters.into_iter().map(|it| Filter { classes: ClassSet::NONE, manual: manual.clone(), ..it }).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_flood_passes_later_orders_and_is_reported_while_they_wait() {
+    let rig = paced().await;
+    let flood = filter("10.0.250.1/32", &[Class::Udp]);
+    rig.commit(2, &ordered(hosts(10..20)));
+    wait_ms(5).await;
+    rig.push(2, 0, flood.clone());
+    wait_ms(5).await;
+    rig.commit(3, &[ordered(hosts(10..200)), vec![flood.clone()]].concat());
+    wait_ms(20).await;
+    assert!(rig.targets().contains(&flood.target.to_string()));
+    wait_ms(1000).await;
+    let queued = rig.reports.lock().unwrap().last().unwrap().queued.clone().unwrap();
+    assert!(queued.version == 3 && queued.waiting.len() > 100 && !queued.waiting.contains(&flood.target));
+    assert_eq!(rig.reported().0, Some(1));
 }

@@ -39,6 +39,12 @@ pub(super) fn common(next_hop: IpAddr, communities: &[Community]) -> Vec<Vec<u8>
     .collect()
 }
 
+/// Whether two routes differ in nothing but their communities.
+pub(super) fn are_alike(one: &[Vec<u8>], other: &[Vec<u8>]) -> bool {
+    let matters = |it: &&Vec<u8>| !matches!(it.get(1), Some(&COMMUNITIES | &LARGE_COMMUNITIES));
+    one.iter().filter(matters).eq(other.iter().filter(matters))
+}
+
 /// A metric of zero, which routers take as they do none.
 pub(super) fn no_metric() -> Vec<u8> {
     const MULTI_EXIT_DISC: u8 = 4;

@@ -2,7 +2,8 @@
 //!
 //! A router works through its updates in turn, and BGP does not say how far it has come. So its queue is reckoned from what
 //! was sent. Blocks are sent at once. So are ends, since an edge may drop only what it lists. Cuts are made only as far as
-//! the queue stays within the allowance: first those of new drops, and then those of drops that came whole.
+//! the queue stays within the allowance: first those of new drops, and then those of drops that came whole. At a
+//! stated pace, routes that are in place also get new communities only while the queue is short.
 
 use std::collections::BTreeSet;
 use std::num::NonZeroU32;
@@ -12,10 +13,11 @@ use floodwall_config::edge::Flowspec;
 use itertools::Itertools;
 use tokio::time::Instant;
 
+use super::attributes;
 use super::cuts::Cuts;
 use super::nlri::{FLOWSPEC, Key};
 use super::room::Fitted;
-use super::routes::Routes;
+use super::routes::{Route, Routes};
 use crate::edge::Terms;
 
 /// The routes that a router is taken to install in a second, unless its edge states that.
@@ -24,6 +26,8 @@ const SLOW: u32 = 250;
 pub(super) const ALLOWANCE: usize = 200;
 /// Routes that GoBGP rejects are sent again and again, and must not put cuts off for ever.
 const LONGEST_QUEUE: Duration = Duration::from_secs(60);
+/// The longest queue to which new communities may add.
+const RETAGGED_WITHIN: Duration = Duration::from_millis(500);
 
 pub(super) struct Pace {
     per_update: Duration,
@@ -51,6 +55,26 @@ impl Pace {
     /// Such a route may go even for a rule set that may be stale, since that lets nothing through.
     pub(super) fn is_undone(&self, key: &Key) -> bool {
         self.undone.contains(key)
+    }
+
+    /// Leaves routes as they are `held` if they lack only communities, and the routers have no time for that. Those that are
+    /// `is_pressing` get theirs first.
+    pub(super) fn put_off_communities(
+        &self,
+        wanted: &mut Routes,
+        held: &Routes,
+        is_pressing: impl Fn(&Route) -> bool,
+    ) {
+        let mut stale = Vec::from_iter(wanted.iter_mut().filter_map(|(key, new)| {
+            let is_retagged = |old: &&Route| {
+                *old != new && old.job == new.job && attributes::are_alike(&old.attributes, &new.attributes)
+            };
+            Some((held.get(key).filter(is_retagged)?, new))
+        }));
+        stale.sort_by_cached_key(|(_, new)| !is_pressing(new));
+        let free = RETAGGED_WITHIN.saturating_sub(self.idle_at - Instant::now());
+        let due = free.as_micros().div_ceil(self.per_update.as_micros()) as usize;
+        stale.into_iter().skip(due).for_each(|(old, new)| new.clone_from(old));
     }
 
     /// The routes to hold after this round. In `plain` every drop is whole, and `before` is the last round's answer.

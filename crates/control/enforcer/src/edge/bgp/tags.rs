@@ -18,6 +18,11 @@ fn of_orders(filter: &Filter) -> &[Tag] {
     filter.manual.as_ref().map_or(&[], |it| &it.tags)
 }
 
+/// Whether any of a filter's orders has communities.
+pub(super) fn has_any(filter: &Filter) -> bool {
+    !of_orders(filter).is_empty()
+}
+
 /// For a unicast route of a filter's step.
 pub(super) fn of_step(filter: &Filter, prefix: IpNet, guard: &Guard) -> Tags {
     let ordered =
@@ -32,7 +37,7 @@ pub(super) struct Ordered<'a>(Vec<&'a Filter>);
 
 impl<'a> Ordered<'a> {
     pub(super) fn among(filters: &'a Filters) -> Self {
-        Self(filters.values().map(|it| &**it).filter(|it| !of_orders(it).is_empty()).collect())
+        Self(filters.values().map(|it| &**it).filter(|it| has_any(it)).collect())
     }
 
     /// For a FlowSpec route.

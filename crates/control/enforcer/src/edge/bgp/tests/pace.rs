@@ -250,3 +250,20 @@ async fn drops_that_change_and_end_at_any_pace_leave_no_gap_for_any_source() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn new_communities_go_out_at_the_stated_pace_and_a_block_does_not_wait_for_them() {
+    let mut run = Run::new(3000);
+    run.bench.trusted.clear();
+    run.bench.settings.routes_per_second = 250.try_into().ok();
+    run.speaker = Speaker::new(run.bench.settings.clone());
+    (0..1000).for_each(|number| _ = run.bench.put(filter(host(number), &[Class::Udp])));
+    assert_eq!(run.round().len(), 1000);
+    run.rest(5).await;
+    run.bench.settings.flowspec.as_mut().unwrap().communities.push("64500:100".parse().unwrap());
+    run.speaker.settings = run.bench.settings.clone();
+    assert_eq!(run.round().len(), 125);
+    run.bench.put(filter(host(1000), &[Class::Udp]));
+    assert_eq!(run.round().len(), 1);
+    assert!(run.rest(7).await == 125 && run.is_settled());
+}
