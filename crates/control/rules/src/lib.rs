@@ -34,6 +34,7 @@ mod sightings;
 mod spans;
 mod storm;
 mod summed;
+mod turns;
 mod verdict;
 mod view;
 mod warnings;

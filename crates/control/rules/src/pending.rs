@@ -4,7 +4,6 @@
 //! it answers for that filter: the flood stays here until the ledger matches all that the edges were given, however slow
 //! the commit. If the controller is lost meanwhile, the filter's [warrant](crate::warrant) stands in for it.
 
-use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
@@ -19,6 +18,7 @@ use crate::budget::{self, Allotment};
 use crate::edges::Edges;
 use crate::flood::Flood;
 use crate::storm::{Need, Storm};
+use crate::turns::{self, Errand, Waiting};
 use crate::verdict::{Verdict, judge, judge_beside};
 use crate::{Context, Decision, Floods, Rule, Unblocked, policy};
 
@@ -45,15 +45,10 @@ const LEADER_AHEAD_BY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 struct Unsent {
+    errand: Errand,
     since: Instant,
     /// The leader has sent a filter that is wide enough.
     is_sent_by_leader: bool,
-}
-
-impl Unsent {
-    fn new(since: Instant) -> Self {
-        Self { since, is_sent_by_leader: false }
-    }
 }
 
 #[derive(Debug, Default)]
@@ -65,7 +60,7 @@ pub(crate) struct Pending {
     /// When the latest assent was asked for.
     assented: Option<Instant>,
     /// The targets whose filters it is too early for, oldest first.
-    unassented: VecDeque<(IpNet, Instant)>,
+    unassented: VecDeque<(IpNet, Errand, Instant)>,
     /// Floods from replicas that know of a later rule set, in which the rule that answers them here may have ended.
     doubted: BTreeMap<IpNet, Flood>,
     /// What the leader has lately said that it sent, and when.
@@ -100,32 +95,35 @@ impl Pending {
             self.remove(other);
             self.shed += 1;
         }
-        let is_news = match self.floods.entry(target) {
+        let is_fresh_proof = new.provisional_since.is_none();
+        let news = Some(if is_fresh_proof { Errand::Stop } else { Errand::Restate });
+        let errand = match self.floods.entry(target) {
             Entry::Vacant(place) => {
                 if matches!(verdict, Verdict::Start(_)) {
                     self.storm.handle_flood(&new, context);
                 }
                 place.insert(new);
-                true
+                news
             }
             Entry::Occupied(mut known) => match (judge(known.get(), context), verdict) {
                 (old, verdict) if old.blocks() && verdict.blocks() => {
                     let known = known.get_mut();
-                    let is_fresh_proof = new.provisional_since.is_none();
-                    known.merge(&new, matched)
-                        || (is_fresh_proof && context.instant - known.tried_at >= RESEND_AFTER)
+                    let is_due = is_fresh_proof && context.instant - known.tried_at >= RESEND_AFTER;
+                    let again =
+                        if known.provisional_since.is_some() { Errand::Restate } else { Errand::Stop };
+                    if known.merge(&new, matched) { news } else { is_due.then_some(again) }
                 }
-                (old, _) if old.blocks() => false,
-                (Verdict::Alert(old), Verdict::Alert(why)) if old == why => false,
+                (old, _) if old.blocks() => None,
+                (Verdict::Alert(old), Verdict::Alert(why)) if old == why => None,
                 _ => {
                     known.insert(new);
-                    true
+                    news
                 }
             },
         };
-        if is_news {
+        if let Some(errand) = errand {
             self.has_news = true;
-            self.queue(target, context.instant);
+            self.queue(target, errand, context.instant);
         }
         if self.unsent.len() > 2 * UNSENT {
             for target in self.unsent_in_turn(0, context.plan).split_off(UNSENT) {
@@ -150,7 +148,7 @@ impl Pending {
                 }
                 if is_later || known.take_rival(&new) {
                     self.has_news = true;
-                    self.queue(target, context.instant);
+                    self.queue(target, Errand::Stop, context.instant);
                 }
             }
             _ => {}
@@ -162,7 +160,7 @@ impl Pending {
         for zone in self.storm.poll_zones(edges, context) {
             for target in Vec::from_iter(inside(&self.floods, zone).map(Flood::target)) {
                 self.has_news = true;
-                self.queue(target, context.instant);
+                self.queue(target, Errand::Stop, context.instant);
             }
         }
     }
@@ -173,17 +171,19 @@ impl Pending {
 
     /// A site that has just been cut off sees too little of each host, and may prove a flood on their subnet. So a wide
     /// filter needs an assent from after its replicas last lost a collector.
-    fn queue(&mut self, target: IpNet, since: Instant) {
+    fn queue(&mut self, target: IpNet, errand: Errand, since: Instant) {
         let is_uncut = |asked_at| {
             target.prefix_len() == target.max_prefix_len()
                 || self.floods.get(&target).map_or(since, |it| since.min(it.assent_from)) <= asked_at
         };
         if self.assented.is_some_and(|asked_at| since <= asked_at + ASSENT_HOLDS && is_uncut(asked_at)) {
-            self.unsent.entry(target).or_insert(Unsent::new(since));
+            let new = Unsent { errand, since, is_sent_by_leader: false };
+            let unsent = self.unsent.entry(target).or_insert(new);
+            unsent.errand = unsent.errand.min(errand);
             self.compare_with_leader(target);
         } else {
             self.unassented.drain(..self.unassented.len().saturating_sub(WAITING));
-            self.unassented.push_back((target, since));
+            self.unassented.push_back((target, errand, since));
         }
     }
 
@@ -192,12 +192,12 @@ impl Pending {
             self.assented = Some(asked_at);
             std::mem::take(&mut self.unassented)
                 .into_iter()
-                .for_each(|(target, since)| self.queue(target, since));
+                .for_each(|(target, errand, since)| self.queue(target, errand, since));
         }
     }
 
     pub(crate) fn wants_assent_from(&self) -> Option<Instant> {
-        self.unassented.back().map(|(_, since)| *since)
+        self.unassented.back().map(|(.., since)| *since)
     }
 
     pub(crate) fn handle_sent_by_leader(&mut self, filters: Vec<(IpNet, Matching)>, now: Instant) {
@@ -236,12 +236,12 @@ impl Pending {
     /// Has a rule's filter sent as a provisional one.
     pub(crate) fn confirm(&mut self, target: IpNet, now: Instant) {
         self.unconfirmed.insert(target);
-        self.queue(target, now);
+        self.queue(target, Errand::Restate, now);
     }
 
     /// Has a flood's filter sent as if its target had no rule. An edge that still has the rule needs no more.
     pub(crate) fn doubt(&mut self, flood: Flood, now: Instant) {
-        self.queue(flood.target(), now);
+        self.queue(flood.target(), Errand::Doubt, now);
         self.doubted.insert(flood.target(), flood);
     }
 
@@ -250,7 +250,9 @@ impl Pending {
         self.storm.resend(age, now);
         let due =
             self.floods.values().filter(|it| it.provisional_since.is_some() && now - it.tried_at >= age);
-        Vec::from_iter(due.map(Flood::target)).into_iter().for_each(|target| self.queue(target, now));
+        for target in Vec::from_iter(due.map(Flood::target)) {
+            self.queue(target, Errand::Restate, now);
+        }
     }
 
     /// Lets go of each provisional filter, whose flood is then like any other. The edges that got it have its warrant.
@@ -312,24 +314,17 @@ impl Pending {
         self.unsent.values().map(since).min().or((!self.unconfirmed.is_empty()).then_some(now))
     }
 
-    /// If not all can be sent, large floods go first, and then those that have had no filter. Among them rows take
-    /// turns, those with the fewest first, so that one customer's storm does not delay another's flood. Then the newest go
-    /// first, since the older ones' commit is nearer.
     fn unsent_in_turn(&self, most: usize, plan: &Plan) -> Vec<IpNet> {
         if self.unsent.len() <= most {
             return self.unsent.keys().copied().collect();
         }
-        let rows: Vec<_> = self.unsent.keys().map(|target| plan.customers.covering(*target)).collect();
-        let (in_row, mut ahead) = (rows.iter().counts(), BTreeMap::new());
-        let newest_first =
-            self.unsent.iter().zip(&rows).sorted_by_key(|((_, unsent), _)| Reverse(unsent.since));
-        let turns = newest_first.map(|((target, unsent), row)| {
-            let kind =
-                self.floods.get(target).map(|flood| (!flood.is_large(), flood.provisional_since.is_some()));
-            let turn = *ahead.entry((kind, row)).and_modify(|it| *it += 1).or_insert(0);
-            (kind, turn, in_row[row], Reverse(unsent.since), *target)
+        let waiting = self.unsent.iter().map(|(&target, &Unsent { errand, since, .. })| Waiting {
+            target,
+            errand,
+            since,
+            is_large: self.floods.get(&target).is_some_and(Flood::is_large),
         });
-        turns.sorted_unstable().map(|(.., target)| target).collect()
+        turns::in_order(waiting, plan)
     }
 
     pub(crate) fn poll_provisional(&mut self, most: usize, context: Context<'_>) -> Option<Provisional> {

@@ -201,6 +201,8 @@ pub(crate) struct Rig {
     pub(crate) lacks_a_bystander: bool,
     /// For how long the replicas say that they have lost no collector.
     pub(crate) calm_ms: u32,
+    /// No leader has confirmed its ledger since it started.
+    pub(crate) is_tentative: bool,
     pub(crate) plan: Plan,
     pub(crate) plans: Plans,
     pub(crate) now: Time,
@@ -215,7 +217,7 @@ macro_rules! context {
             ledger: &$rig.ledger,
             plan: &$rig.plan,
             plans: &$rig.plans,
-            is_tentative: false,
+            is_tentative: $rig.is_tentative,
             now: $rig.now,
             instant: $rig.instant,
         }
@@ -256,6 +258,7 @@ impl Rig {
             left_of_total: None,
             lacks_a_bystander: false,
             calm_ms: 0,
+            is_tentative: false,
             now: Time(1_800_000_000_000),
             instant: Instant(1),
             late,
@@ -670,8 +673,12 @@ impl Rig {
                 let count = second.of(filter.target).edges[index].filter(|count| *count > 0)?;
                 let volume = self.totals.entry((index, filter.rule_id.clone())).or_default();
                 *volume += packets(count);
-                let total =
-                    Total { rule: rule_mark(&filter.rule_id), since: 0, volume: *volume, peak: Volume::ZERO };
+                let total = Total {
+                    rule: rule_mark(&filter.rule_id),
+                    since: 0,
+                    volume: *volume,
+                    peak: packets(count),
+                };
                 let mut ending =
                     filter.ordered().iter().filter(|it| it.ending_from.is_some()).map(|it| it.selector);
                 let order = ending.find(|it| second.by_order.is_none_or(|text| it.to_string() == text));
