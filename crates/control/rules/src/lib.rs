@@ -49,7 +49,9 @@ pub use floodwall_policy as policy;
 use floodwall_policy::is_fresh;
 pub use journal::{Event, EventKind, Progress};
 pub use ledger::notes::Covered;
-pub use ledger::{Attacks, Gravity, HookNews, Hooks, Incident, Ledger, Setbacks, Strays, Subject, Told};
+pub use ledger::{
+    Attacks, Gravity, HookNews, Hooks, Incident, Ledger, MOST_ORDERS, Setbacks, Strays, Subject, Told,
+};
 pub use order::{Measure, Order};
 pub use packed::Packed;
 pub use pending::ASSENT_HOLDS;

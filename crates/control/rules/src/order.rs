@@ -122,6 +122,22 @@ impl Order {
     }
 }
 
+/// Leaves out the `new` orders that another, new or `old`, holds and goes beyond. `None` if over `most` distinct ones remain.
+///
+/// It takes a pass for each of those, where comparing all pairs would take minutes for the lists that 0.8.0 let into the log.
+pub(crate) fn widest(mut new: Vec<Order>, old: &[Order], most: usize) -> Option<Vec<Order>> {
+    let (mut left, mut widest) = (Vec::from_iter(old.iter().chain(&new)), Vec::new());
+    while let Some(top) = left.iter().copied().reduce(|top, it| if it.always_holds(top) { it } else { top }) {
+        if widest.len() == most {
+            return None;
+        }
+        left.retain(|it| !top.always_holds(it));
+        widest.push(top.clone());
+    }
+    new.retain(|it| widest.iter().any(|top| it.always_holds(top)));
+    Some(new)
+}
+
 /// Refuses a match that is not among the orders, unless one of them does just what it asks for.
 pub(crate) fn outweighed(measure: Measure, orders: &[Order], by_row: Action) -> Option<Refusal> {
     let asked = measure.as_match(by_row)?;

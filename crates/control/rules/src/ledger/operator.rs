@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The most orders in one rule. Overlapping rate limits take more routes than they are.
-pub(crate) const MOST_ORDERS: usize = 32;
+pub const MOST_ORDERS: usize = 32;
 
 impl Ledger {
     /// Whether a block would be taken, and the filter and the orders that its target would then have.
@@ -39,23 +39,22 @@ impl Ledger {
         let mut orders = if replaces { Vec::new() } else { before.to_vec() };
         let may_divert = permit.row.escalation.divert != Threshold::Never
             || orders.iter().any(|it| it.measure.step() == Mitigation::Divert);
-        let mut is_in_vain = true;
-        for &measure in &block.measures {
+        let new = block.measures.iter().map(|&measure| {
             // One that is given again keeps its turn at a full edge.
             let since =
                 before.iter().find(|old| old.measure == measure).map_or(self.version + 1, |it| it.since);
-            let (comment, communities) = (Some(block.comment.clone()), block.communities.clone());
-            let new = Order {
-                measure,
-                by: block.by.clone(),
-                comment,
-                since,
-                until,
-                ending_from: None,
-                communities,
-            };
+            let (by, communities) = (block.by.clone(), block.communities.clone());
+            let comment = Some(block.comment.clone());
+            Order { measure, by, comment, since, until, ending_from: None, communities }
+        });
+        let mut new = Vec::from_iter(new);
+        if new.len() > MOST_ORDERS {
+            new = order::widest(new, &orders, MOST_ORDERS).ok_or(Refusal::TooManyMatches)?;
+        }
+        let mut is_in_vain = true;
+        for new in new {
             let mut binding =
-                orders.iter().filter(|old| !(may_divert && old.measure.would_redirect(measure)));
+                orders.iter().filter(|old| !(may_divert && old.measure.would_redirect(new.measure)));
             is_in_vain &= binding.any(|old| old.holds(&new, by_row) && !new.holds(old, by_row));
             if orders.iter().all(|old| !old.always_holds(&new) || new.always_holds(old)) {
                 orders.retain(|old| !new.always_holds(old));

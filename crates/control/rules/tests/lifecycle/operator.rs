@@ -302,3 +302,23 @@ fn an_order_keeps_its_communities_beside_a_wider_one_and_changes_them_when_it_is
     assert_eq!(give("udp src-port 53", "1:2"), ["udp src-port 53: 1:2"]);
     assert_eq!(give("udp", "1:2 1:3"), ["udp: 1:2 1:3"]);
 }
+
+/// Comparing all pairs would take hours.
+#[test]
+fn a_list_of_any_length_that_is_in_the_log_has_the_outcome_that_it_had_when_it_was_ordered() {
+    let measure = |text: &str| Measure::Match { selector: text.parse().unwrap(), action: Some(Action::Drop) };
+    let sources =
+        (0..400_000).map(|n| measure(&format!("udp src {}", std::net::Ipv4Addr::from((11 << 24) + n))));
+    let sources = Vec::from_iter(sources);
+    let order = |rig: &mut Rig, listed: &[Measure], last: &[&str]| {
+        let measures = listed.iter().copied().chain(last.iter().map(|it| measure(it))).collect();
+        let block = Block { measures, ..Block::new(net(VICTIM), ClassSet::ALL, None, "operator") };
+        rig.apply(Command::Block(block)).map(|rule| texts(&rule.unwrap().filter))
+    };
+    let mut rig = Rig::new();
+    assert_eq!(order(&mut rig, &sources, &[]), Err(Refusal::TooManyMatches));
+    assert_eq!(order(&mut rig, &sources[..33], &[]), Err(Refusal::TooManyMatches));
+    assert_eq!(order(&mut rig, &sources, &["udp src 11.0.0.0/8"]).unwrap(), ["udp src 11.0.0.0/8"]);
+    assert!(matches!(order(&mut rig, &sources, &[]), Err(Refusal::WouldUnblock { .. })));
+    assert_eq!(order(&mut rig, &sources, &["gre"]).unwrap(), ["udp src 11.0.0.0/8", "gre"]);
+}

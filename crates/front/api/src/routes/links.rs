@@ -161,7 +161,7 @@ pub(super) async fn relieve(
         ));
     }
     let new = NewRule { matches, protocols, signatures, drop: true, ..NewRule::default() };
-    let measures = new.measures(Privilege::Admin).map_err(Error::Invalid)?;
+    let measures = new.measures(Privilege::Admin)?;
     let (by, comment) = rules::remarks(&actor, by, comment)?;
     let mut relief = choose(&api, &link, &measures).await?;
     let comment = if comment.is_empty() { format!("for the link {}", relief.link.label) } else { comment };

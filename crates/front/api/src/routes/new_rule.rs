@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use floodwall_model::{
     Action, Class, ClassSet, Communities, Community, JsonMatch, Match, Mitigation, Privilege, Protocol,
 };
-use floodwall_rules::{Block, Measure};
+use floodwall_rules::{Block, MOST_ORDERS, Measure, Refusal};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
@@ -67,7 +67,7 @@ impl NewRule {
         Ok(Block {
             communities: Communities::new(self.communities.iter().copied()).map_err(Error::Invalid)?,
             target: network(&self.target)?,
-            measures: self.measures(privilege).map_err(Error::Invalid)?,
+            measures: self.measures(privilege)?,
             lasts_seconds: self.expires_in_s.map(NonZeroU32::get),
             revision: self.revision,
             by: String::new(),
@@ -75,7 +75,15 @@ impl NewRule {
         })
     }
 
-    pub(super) fn measures(&self, privilege: Privilege) -> Result<Vec<Measure>, String> {
+    /// Every order and every review passes here, so no longer list reaches the log, a replica or a collector.
+    pub(super) fn measures(&self, privilege: Privilege) -> Result<Vec<Measure>, Error> {
+        if self.matches.as_ref().is_some_and(|all| all.len() > MOST_ORDERS) {
+            return Err(Error::Refused(Refusal::TooManyMatches.to_string()));
+        }
+        self.read_measures(privilege).map_err(Error::Invalid)
+    }
+
+    fn read_measures(&self, privilege: Privilege) -> Result<Vec<Measure>, String> {
         let action = match (self.rate_limit_bps, self.drop) {
             (Some(_), true) => return Err("a block drops or has a rate limit, not both".into()),
             (Some(bps), false) => Some(Action::rate_limit(bps).map_err(|why| why.to_string())?),
