@@ -9,6 +9,7 @@
 //! few fixed lengths and only grow, so one that a controller takes early lies inside the one that all end up with.
 
 mod cells;
+mod forecast;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -19,6 +20,7 @@ use ipnet::IpNet;
 use itertools::Itertools;
 
 use self::cells::Member;
+use self::forecast::Forecast;
 use crate::Context;
 use crate::budget::{self, needs_own_rule};
 use crate::edges::Edges;
@@ -34,15 +36,17 @@ const ZONE_LASTS: Duration = Duration::from_secs(4);
 const FEW: usize = 64;
 /// Any more are not counted.
 const MOST_VICTIMS: usize = 200_000;
-/// After counting the victims, and after choosing zones, the next look waits a millisecond for each so many.
-const COUNTED_PER_MS: u32 = 4096;
-const CHOSEN_PER_MS: u32 = 256;
+/// After a look at the victims, the next waits a millisecond for each so many, or until the proved ones have doubled. A look takes
+/// about a tenth of that.
+const LOOKED_AT_PER_MS: u32 = 256;
 
 #[derive(Clone, Copy, Debug)]
 struct Victim {
     since: Instant,
     /// What its rule would match. `None` while it is only on course to be a flood.
     classes: Option<ClassSet>,
+    /// When a replica first said that it was.
+    named_at: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -62,6 +66,8 @@ pub(crate) struct Storm {
     zones: BTreeMap<IpNet, Zone>,
     has_news: bool,
     look_at: Instant,
+    /// How many more proofs bring the next look forward.
+    proofs_to_look: usize,
 }
 
 /// What the edges need for a flood that lies in a zone.
@@ -88,14 +94,20 @@ impl Storm {
     fn count(&mut self, target: IpNet, classes: Option<ClassSet>, context: Context<'_>) {
         let Some(row) = context.plan.customers.row_around(target).filter(|it| !it.alert_only) else { return };
         let key = (row.prefix, target);
-        let is_news = match self.recent.get(&key) {
-            Some(known) => known.classes.is_none() && classes.is_some(),
-            None => self.recent.len() < MOST_VICTIMS,
-        };
-        if is_news {
-            self.recent.insert(key, Victim { since: context.instant, classes });
-            self.has_news = true;
+        if self.recent.len() >= MOST_VICTIMS && !self.recent.contains_key(&key) {
+            return;
         }
+        let now = context.instant;
+        let victim = self.recent.entry(key).or_insert(Victim { since: now, classes: None, named_at: None });
+        match classes {
+            Some(_) if victim.classes.is_none() => {
+                (victim.since, victim.classes) = (now, classes);
+                self.proofs_to_look = self.proofs_to_look.saturating_sub(1);
+            }
+            None if victim.named_at.is_none() => victim.named_at = Some(now),
+            _ => return,
+        }
+        self.has_news = true;
     }
 
     /// The edges hold a provisional cover that another controller sent, or an earlier life of this one.
@@ -121,31 +133,45 @@ impl Storm {
 
     /// Chooses zones if there is a storm. Returns the new ones.
     pub(crate) fn poll_zones(&mut self, edges: &Edges, context: Context<'_>) -> Vec<IpNet> {
-        if !self.has_news || context.instant < self.look_at {
+        let is_due = context.instant >= self.look_at || self.proofs_to_look == 0;
+        if !self.has_news || !is_due || self.has_room_for_all(edges, context) {
             return Vec::new();
         }
         self.has_news = false;
         self.recent.retain(|_, victim| context.instant - victim.since < RECENT);
+        let pause = Duration::from_millis(1) * self.recent.len() as u32 / LOOKED_AT_PER_MS;
+        self.look_at = context.instant + pause;
+        self.proofs_to_look = self.recent.values().filter(|it| it.classes.is_some()).count().max(1);
         let chosen = self.choose(edges, context);
-        let per_ms = if chosen.is_some() { CHOSEN_PER_MS } else { COUNTED_PER_MS };
-        self.look_at = context.instant + Duration::from_millis(1) * self.recent.len() as u32 / per_ms;
         chosen.into_iter().flatten().filter(|zone| self.add_zone(*zone, context)).collect()
+    }
+
+    /// Whether the victims can be no storm, whichever of them have rules already.
+    fn has_room_for_all(&self, edges: &Edges, Context { ledger, plan, instant, .. }: Context<'_>) -> bool {
+        ledger.rules().len() + self.recent.len() <= policy::calm_places(&plan.policy)
+            && edges.routes_per_second(instant).is_none()
+            && edges.free_routes(instant).is_none()
     }
 
     /// `None` if there is no storm.
     fn choose(&self, edges: &Edges, context: Context<'_>) -> Option<Vec<IpNet>> {
         let Context { ledger, plan, instant, .. } = context;
+        let forecast = Forecast::new(self.recent.values().filter_map(|it| it.classes.and(it.named_at)));
+        let is_believed =
+            |it: &Victim| it.classes.is_some() || it.named_at.is_some_and(|at| forecast.has_come_true(at));
+        let believed = self.recent.iter().filter(|(_, it)| is_believed(it));
         // A host that is only on course counts once its row has a proved flood.
-        let rows = self.recent.iter().chunk_by(|((row, _), _)| *row);
-        let (mut floods, mut unruled, mut proved) = (0, 0, Vec::new());
-        for (_, victims) in &rows {
+        let (mut on_course, mut unruled, mut proved) = (0, 0, Vec::new());
+        for (_, victims) in &believed.clone().chunk_by(|((row, _), _)| *row) {
             let (victims, before) = (victims.collect_vec(), proved.len());
             proved.extend(victims.iter().filter_map(|(_, victim)| victim.classes));
             if proved.len() > before {
-                floods += victims.len();
+                on_course += victims.len() - (proved.len() - before);
                 unruled += victims.iter().filter(|((_, it), _)| ledger.rule(*it).is_none()).count();
             }
         }
+        let unvouched = on_course.saturating_sub(forecast.most_vouched_for());
+        let (floods, unruled) = (proved.len() + on_course - unvouched, unruled.saturating_sub(unvouched));
         if floods < 2 {
             return None;
         }
@@ -166,7 +192,7 @@ impl Storm {
         let in_budget = in_budget.filter(|free| unruled > *free);
         in_time.or(in_budget)?;
 
-        let victims = self.recent.iter().map(|(&(row, target), victim)| Member {
+        let victims = believed.map(|(&(row, target), victim)| Member {
             row,
             target,
             is_proved: victim.classes.is_some(),

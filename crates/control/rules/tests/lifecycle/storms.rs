@@ -95,6 +95,22 @@ fn hosts_that_rise_in_rows_with_no_proved_flood_make_no_storm() {
 }
 
 #[test]
+fn innocent_bursts_give_no_cover_to_a_few_floods_beside_them_or_to_many_that_rise_at_another_time() {
+    for (floods, pace, later_ms) in [(1, 2, 0), (5, 250, 0), (40, 250, 400)] {
+        let mut rig = with_rows(100, 3000);
+        set_pace(&mut rig, pace);
+        let floods = Vec::from_iter((1..=floods).map(|nth| host(0, nth)));
+        rig.hear_rising(&Vec::from_iter((1..1000).map(|nth| host(0, nth)).filter(|it| !floods.contains(it))));
+        rig.stall(later_ms);
+        rig.hear_rising(&floods);
+        prove(&mut rig, &floods, Class::Udp);
+        assert_eq!(targets(&rig.provisional()), floods);
+        rig.lead();
+        assert_eq!(rig.targets(), floods);
+    }
+}
+
+#[test]
 fn a_flood_after_a_storm_gets_its_own_rule_though_its_row_was_on_course() {
     let mut rig = with_rows(100, BUDGET);
     rig.hear_rising(&victims());
