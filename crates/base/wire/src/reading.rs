@@ -118,16 +118,50 @@ pub fn exporter_mark(address: IpAddr) -> Mark {
 /// A collector, and one of its routers or else any.
 pub type Sender = (Mark, Option<Mark>);
 
+/// A collector or a router, and the most of a flood that it has brought in a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Carrier {
+    pub mark: Mark,
+    /// Logarithms of its packets and its bytes, rounded up. A storm has millions of these.
+    peaks: [u8; 2],
+}
+
+impl Carrier {
+    const STEPS_TO_DOUBLE: f32 = 8.0;
+    const UNIT_BYTES: f32 = 64.0;
+
+    pub fn new(mark: Mark, Volume { packets, bytes }: Volume) -> Self {
+        let peaks = [packets as f32, bytes as f32 / Self::UNIT_BYTES];
+        Self { mark, peaks: peaks.map(|it| (it.log2() * Self::STEPS_TO_DOUBLE).ceil() as u8) }
+    }
+
+    /// Returns whether one of its peaks has more than doubled.
+    pub fn raise(&mut self, other: Self) -> bool {
+        let before = self.peaks;
+        self.peaks = [0, 1].map(|unit| before[unit].max(other.peaks[unit]));
+        (0..2).any(|unit| f32::from(self.peaks[unit] - before[unit]) > Self::STEPS_TO_DOUBLE)
+    }
+
+    /// Its peak as a part of the whole flood's, in whichever unit that is larger.
+    pub fn share_of(self, whole: Volume) -> f32 {
+        let [packets, bytes] = self.peaks.map(|it| match it {
+            u8::MAX => f32::INFINITY,
+            steps => (f32::from(steps) / Self::STEPS_TO_DOUBLE).exp2(),
+        });
+        (packets / whole.packets as f32).max(bytes * Self::UNIT_BYTES / whole.bytes as f32).min(1.0)
+    }
+}
+
 /// The collectors and routers whose silence could hide a flood. Replicas learn them, and controllers keep them for
 /// replicas that restart or take a target over. Every list is sorted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Carriers {
-    pub collectors: Vec<Mark>,
-    pub exporters: Vec<Mark>,
+    pub collectors: Vec<Carrier>,
+    pub exporters: Vec<Carrier>,
     /// Those that have been heard in none of the flood's seconds.
     pub unshown: Vec<Sender>,
-    /// The most packets of the flood that one router has brought in a second, and the most that all have.
-    pub peaks: [u64; 2],
+    /// The most of the flood that one router has brought in a second, and the most that all have.
+    pub peaks: [Volume; 2],
     /// The last second in which the flood was exported.
     pub flooded_through: Epoch,
     /// As it was last proved.
@@ -140,12 +174,23 @@ impl Carriers {
         for (own, theirs) in
             [(&mut self.collectors, other.collectors), (&mut self.exporters, other.exporters)]
         {
-            own.extend(theirs);
-            own.sort_unstable();
-            own.dedup();
-            own.shrink_to_fit();
+            let mut new = Vec::new();
+            let mut known = own.iter_mut().peekable();
+            for theirs in theirs {
+                while known.next_if(|it| it.mark < theirs.mark).is_some() {}
+                match known.peek_mut().filter(|it| it.mark == theirs.mark) {
+                    Some(own) => _ = own.raise(theirs),
+                    None => new.push(theirs),
+                }
+            }
+            // A storm's victims have the same thousands of routers, which need not be sorted in each time.
+            if !new.is_empty() {
+                own.reserve_exact(new.len());
+                own.extend(new);
+                own.sort_by_key(|it| it.mark);
+            }
         }
-        self.peaks = [0, 1].map(|place| self.peaks[place].max(other.peaks[place]));
+        self.peaks = [0, 1].map(|place| self.peaks[place].larger(other.peaks[place]));
         self.framing = match other.flooded_through >= self.flooded_through {
             true => other.framing.or(self.framing),
             false => self.framing.or(other.framing),

@@ -1,6 +1,7 @@
 //! Which edges have reported each second, and which of the others could hide a flood.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 use floodwall_model::{Epoch, Mitigation, NodeName, Plan, Role};
@@ -10,9 +11,9 @@ use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use rangemap::RangeSet;
 
-use crate::DOUBTED_SECONDS;
 use crate::book::Period;
 use crate::misses::Gauge;
+use crate::{DOUBTED_SECONDS, short_gap};
 
 /// The seconds that a filter may take to reach an edge, and the news of a lost connection to reach a controller.
 pub(crate) const SLACK: Epoch = 2;
@@ -264,6 +265,12 @@ impl Edges {
     pub(crate) fn silent(&self, epoch: Epoch) -> Vec<(NodeName, Option<Epoch>)> {
         let silent = self.roll(epoch).silent.intersection(&self.roll(epoch + 1).silent);
         silent.map(|edge| (self.name(edge).clone(), last_until(&self.by_name[edge].met, epoch))).collect()
+    }
+
+    /// The short gap in an edge's reports that holds a second, if it has come back from one.
+    pub(crate) fn gap_around(&self, edge: usize, epoch: Epoch) -> Option<Range<Epoch>> {
+        let was_heard = |epoch| !self.roll(epoch).silent.contains(edge);
+        if was_heard(epoch) { None } else { short_gap::around(epoch, was_heard) }
     }
 
     /// Whether an edge has been missing for so long by `epoch` that it no longer counts.

@@ -2,8 +2,8 @@
 //!
 //! A working block hides its own flood, since many edges do not export what they drop, and so does a dead collector or
 //! enforcer. So a second is quiet only if the most that its traffic can have been is under every limit. Whatever carried the
-//! flood, or has never had the chance to show that it did not, stands for all of it while it is silent. Nothing else that is
-//! silent counts.
+//! flood, or has never had the chance to show that it did not, stands for all of it while it is silent. A carrier that is back
+//! after a [short gap](crate::short_gap) stands for its peak share. Nothing else that is silent counts.
 
 use floodwall_model::{ByClass, ClassLimit, ClassSet, Epoch, Level, Limit, Mitigation, NodeName, Volume};
 use floodwall_wire::reading::Export;
@@ -75,7 +75,7 @@ pub(crate) fn reaches(volume: Volume, limit: Limit) -> bool {
 
 /// The most that a flood has been in a second, whether that was proved, dropped or exported.
 pub(crate) fn peak(terms: &Terms, book: &Book) -> Volume {
-    let exported = book.carriers.as_ref().map_or(0, |known| known.peaks[1]);
+    let exported = book.carriers.as_ref().map_or(0, |known| known.peaks[1].packets);
     terms.peak.times((exported as f64 / terms.peak.packets.max(1) as f64).max(1.0))
 }
 
@@ -220,15 +220,20 @@ impl Account {
         if cases.is_empty() {
             return Verdict::Quiet;
         }
+        let is_over_with = |more| more != Volume::ZERO && cases.iter().any(|case| is_over(case, more));
         let allowance = export.lacking.map(|part| peak(terms, book).times(part.into()));
-        if allowance.is_none_or(|more| more != Volume::ZERO && cases.iter().any(|case| is_over(case, more))) {
-            return Verdict::Missing;
-        }
-        let silent = book.silent_carriers(epoch, &self.edges).take(EDGES_NAMED);
-        let silent: Vec<_> = silent.map(|edge| self.edges.name(edge).clone()).collect();
+        let Some(allowance) = allowance.filter(|more| !is_over_with(*more)) else { return Verdict::Missing };
+        let silent = || book.silent_carriers(epoch, &self.edges);
+        let is_allowed_for = || {
+            let back = silent().map(|edge| self.edges.gap_around(edge, epoch).map(|_| edge));
+            let shares =
+                back.collect::<Option<Vec<_>>>().and_then(|it| book.peak_shares(&it, peak(terms, book)));
+            shares.is_some_and(|more| !is_over_with(allowance + more))
+        };
+        let silent = Vec::from_iter(silent().take(EDGES_NAMED).map(|edge| self.edges.name(edge).clone()));
         match second.entry.uncounted {
             _ if !book.is_ruled() => Verdict::Quiet,
-            _ if !silent.is_empty() => Verdict::SilentEdges(silent),
+            _ if !silent.is_empty() && !is_allowed_for() => Verdict::SilentEdges(silent),
             Some(edge) => Verdict::Uncounted(self.edges.name(edge as usize).clone()),
             None => Verdict::Quiet,
         }

@@ -4,7 +4,7 @@ use floodwall_account::{Account, Answer, Ceiling, Effect, Terms, Verdict, Wide};
 use floodwall_model::*;
 use floodwall_wire::drops::{Counter, Dropped, Drops, Scope, Total, rule_mark};
 use floodwall_wire::edge::Counting;
-use floodwall_wire::reading::{CarrierNews, Carriers, Export, Framing, Reading, Readings};
+use floodwall_wire::reading::{Carrier, CarrierNews, Carriers, Export, Framing, Reading, Readings};
 use ipnet::IpNet;
 use proptest::prelude::*;
 
@@ -295,13 +295,18 @@ fn drops_that_may_be_an_inner_rows_usual_traffic_are_no_sure_load() {
 fn a_rule_that_becomes_a_cover_takes_the_carriers_of_the_rules_that_it_replaces() {
     let mut account = account(1);
     let readings = [(HOST, 7), (SUBNET, 9)].map(|(target, router)| {
-        let carriers = CarrierNews::Known(Carriers { exporters: vec![router], ..Carriers::default() }.into());
+        let carriers = CarrierNews::Known(
+            Carriers { exporters: vec![Carrier::new(router, packets(1))], ..Carriers::default() }.into(),
+        );
         Reading { target: net(target), carriers, ..Reading::default() }
     });
     account.handle_readings(0, Readings { epoch: 5, readings: readings.into(), ..Readings::default() });
     account.handle_replacement(net(HOST), net(SUBNET));
     account.handle_end(net(HOST), HOST, 2);
-    assert_eq!(account.carriers(net(SUBNET)).unwrap().exporters, [7, 9]);
+    assert_eq!(
+        account.carriers(net(SUBNET)).unwrap().exporters,
+        [7, 9].map(|it| Carrier::new(it, packets(1)))
+    );
 }
 
 type Played = (Option<(Class, u64)>, [u64; 2]);

@@ -149,6 +149,20 @@ fn a_silent_edge_holds_the_rule_only_if_it_carried_the_flood() {
 }
 
 #[test]
+fn an_edge_that_is_back_after_a_short_gap_stands_for_its_peak_share() {
+    for (its_drops, gap, is_held) in [(200, 10, false), (1200, 10, true), (200, 15, true)] {
+        let mut rig = Rig::flooded();
+        rig.pass(5, &Second::quiet().dropped([Some(2000 - its_drops), Some(its_drops)]));
+        rig.pass(20, &Second::quiet());
+        rig.pass(gap, &Second::quiet().dropped([Some(0), None]));
+        rig.pass(39 - gap, &Second::quiet());
+        assert_eq!(rig.targets(), [VICTIM]);
+        rig.pass(6, &Second::quiet());
+        assert_eq!(rig.targets().len(), usize::from(is_held), "{its_drops} for {gap} s");
+    }
+}
+
+#[test]
 fn an_edge_that_was_down_before_the_flood_holds_nothing() {
     let (mut rig, without) = (Rig::new(), Second::quiet().dropped([Some(0), None]));
     rig.pass(4, &without);

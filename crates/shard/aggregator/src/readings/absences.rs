@@ -11,6 +11,7 @@ use floodwall_wire::reading::{Sender, collector_mark, exporter_mark};
 use foldhash::HashMap;
 
 use super::Sources;
+use super::returns::Returns;
 use crate::streams::{CollectorId, Unclosed};
 use crate::window::{Lack, Window};
 
@@ -37,6 +38,8 @@ pub(super) struct Absence {
     pub(super) lack: Lack,
     /// The window has what the alarms lack.
     pub(super) is_counted: bool,
+    /// Its sender was heard in the second, or has been since, after a short gap. So a flood that went on would have shown.
+    pub(super) is_back: bool,
 }
 
 impl Absence {
@@ -54,6 +57,7 @@ pub(super) struct Absences {
     /// The latest run of seconds in which each sender has been missing.
     runs: HashMap<Sender, Range<Epoch>>,
     tidied_in: Epoch,
+    pub(super) returns: Returns,
 }
 
 impl Absences {
@@ -71,8 +75,14 @@ impl Absences {
                     kind: Kind::Away,
                     lack: Lack::Short(*id),
                     is_counted: true,
+                    is_back: false,
                 });
             }
+        }
+        let unheard = all.iter().filter(|it| it.is_whole() && !it.is_back).map(|it| it.sender);
+        self.returns.handle_second(epoch, unheard.collect());
+        for absence in all.iter_mut().filter(|it| it.kind != Kind::Awaited) {
+            absence.is_back |= self.returns.has_returned(absence.sender, epoch);
         }
         if std::mem::replace(&mut self.tidied_in, sources.epoch) != sources.epoch {
             self.runs.retain(|_, run| (sources.epoch - run.end).abs() < DOUBTED_SECONDS);
@@ -94,6 +104,11 @@ impl Absences {
     }
 }
 
+/// Whether the sender's records are arriving, and only their seconds are in doubt.
+fn only_misplaces(reason: Reason) -> bool {
+    matches!(reason, Reason::WarmingUp | Reason::ClockStep | Reason::Stall | Reason::TimeDoubt)
+}
+
 fn sender(collector: CollectorId, exporter: Option<IpAddr>, sources: &Sources) -> Sender {
     (collector_mark(sources.streams.name(collector)), exporter.map(exporter_mark))
 }
@@ -105,6 +120,7 @@ fn absences(lack: Lack, epoch: Epoch, sources: &Sources) -> Vec<Absence> {
         kind,
         lack: lack.clone(),
         is_counted: false,
+        is_back: matches!(&lack, Lack::Gap(_, gap) if only_misplaces(gap.reason)),
     };
     match lack {
         Lack::Alone | Lack::UndatedPlan => Vec::new(),

@@ -6,12 +6,12 @@
 //! Some datagram is lost in every second of a large network, so loss cannot be treated like that. It stands for its part of
 //! the flood, or behind a flow cache for all of its router's share.
 //!
-//! Among thousands of routers, one or another is also silent in every minute. So ten minutes after a flood, a silent router
-//! stands only for the largest share that any has had of it.
+//! Among thousands of routers, one or another is also silent in every minute. So a carrier stands only for its peak share once
+//! it is back, and from ten minutes after the flood.
 
 use floodwall_account::DOUBTED_SECONDS;
 use floodwall_model::Epoch;
-use floodwall_wire::reading::{Carriers, Sender};
+use floodwall_wire::reading::{Carrier, Carriers, Sender};
 
 use super::absences::{Absence, Kind};
 
@@ -35,11 +35,17 @@ fn may_carry(carriers: &Carriers, sender: Sender) -> bool {
 }
 
 pub(super) fn has_carried(carriers: &Carriers, sender: Sender) -> bool {
-    let place = match sender {
-        (_, Some(exporter)) => carriers.exporters.binary_search(&exporter),
-        (collector, None) => carriers.collectors.binary_search(&collector),
-    };
-    place.is_ok()
+    carrier(carriers, sender).is_some()
+}
+
+fn carrier(carriers: &Carriers, (collector, exporter): Sender) -> Option<Carrier> {
+    let all = if exporter.is_some() { &carriers.exporters } else { &carriers.collectors };
+    Some(all[all.binary_search_by_key(&exporter.unwrap_or(collector), |it| it.mark).ok()?])
+}
+
+/// The most that a sender has brought of the flood in a second, as a part of the most that all have.
+fn peak_share(carriers: &Carriers, sender: Sender) -> Option<f32> {
+    Some(carrier(carriers, sender).filter(|_| !is_unshown(carriers, sender))?.share_of(carriers.peaks[1]))
 }
 
 fn is_unshown(carriers: &Carriers, sender: Sender) -> bool {
@@ -54,42 +60,60 @@ pub(super) fn weigh<'a>(
     (carriers, flooded_through): (Option<&Carriers>, Epoch),
     [epoch, now]: [Epoch; 2],
 ) -> Doubt {
-    let (mut causes, mut is_hidden) = (Vec::new(), false);
+    let (mut causes, mut is_hidden, mut missing) = (Vec::new(), false, Vec::new());
     let is_long_over = epoch - flooded_through >= DOUBTED_SECONDS;
-    let (mut of_collectors, mut of_routers, mut most_of_one) = (0.0_f32, 0.0_f32, 0.0_f32);
     for (place, absence) in
         absences.filter(|(_, it)| carriers.is_none_or(|known| may_carry(known, it.sender)))
     {
+        // Had the flood gone on, later seconds would have had a record of their own.
+        let may_lack_long_record = matches!(absence.kind, Kind::Gap { lag: Some(lag), is_too_slow, .. }
+            if (if is_too_slow { now } else { epoch }) <= flooded_through + lag);
         let part = match absence.kind {
-            // Had the flood gone on, later seconds would have had a record of their own.
-            Kind::Gap { lag: Some(lag), is_too_slow, .. }
-                if (if is_too_slow { now } else { epoch }) <= flooded_through + lag =>
-            {
-                1.0
-            }
-            Kind::Gap { part, .. } => part,
+            Kind::Gap { part, .. } if !may_lack_long_record => part.min(1.0),
             _ => 1.0,
         };
-        let is_loss = matches!(absence.kind, Kind::Gap { part, is_too_slow: false, .. } if part < 1.0);
-        let has_lost_its_share = (is_loss || (is_long_over && absence.kind != Kind::Awaited))
-            && carriers.is_some_and(|known| known.peaks[0] > 0 && !is_unshown(known, absence.sender));
-        match absence.sender.1 {
-            _ if part == 0.0 => continue,
-            Some(_) if has_lost_its_share => {
-                (of_routers, most_of_one) = (of_routers + part, most_of_one.max(part))
-            }
-            _ if part >= 1.0 => is_hidden = true,
-            Some(_) => (of_routers, most_of_one) = (of_routers + part, most_of_one.max(part)),
-            None => of_collectors = of_collectors.max(part),
+        if part == 0.0 {
+            continue;
         }
+        let stands_for_share = match absence.kind {
+            Kind::Awaited => false,
+            Kind::Gap { is_too_slow: true, .. } => is_long_over,
+            _ => !absence.is_whole() || absence.is_back || is_long_over,
+        };
+        let share = carriers.filter(|_| stands_for_share || part < 1.0).and_then(|known| {
+            // A flow cache's records of one second come apart, so its own peak may be known too low.
+            let largest = known.peaks[0].packets as f32 / known.peaks[1].packets.max(1) as f32;
+            Some(peak_share(known, absence.sender)?.max(if may_lack_long_record { largest } else { 0.0 }))
+        });
+        is_hidden |= share.is_none() && part >= 1.0;
+        missing.push((absence.sender, part, share.unwrap_or(1.0)));
         causes.extend((causes.len() < MOST_NAMED).then_some(place));
         if is_hidden && causes.len() == MOST_NAMED {
             break;
         }
     }
-    let largest_share = carriers.map_or(1.0, |known| known.peaks[0] as f32 / known.peaks[1].max(1) as f32);
-    let of_routers = most_of_one.min(of_routers * largest_share);
-    Doubt { lacking: (!is_hidden && of_routers < 1.0).then_some(of_collectors + of_routers), causes }
+    Doubt { lacking: (!is_hidden).then(|| together(missing, carriers)).filter(|it| *it < 1.0), causes }
+}
+
+/// The part of a flood that some senders lack together. Each lacks a part of its second, and has a share of the flood.
+///
+/// Their peaks came in different seconds, so those of many add up to more than their collector's, or than the whole.
+fn together(mut missing: Vec<(Sender, f32, f32)>, carriers: Option<&Carriers>) -> f32 {
+    missing.sort_by_key(|(sender, ..)| *sender);
+    let (mut sum, mut most_of_one) = (0.0_f32, [0.0_f32; 2]);
+    for at_collector in missing.chunk_by(|one, next| one.0.0 == next.0.0) {
+        let collector = (at_collector[0].0.0, None);
+        let (mut its_sum, mut most) = (0.0, carriers.and_then(|it| peak_share(it, collector)).unwrap_or(1.0));
+        for reasons in at_collector.chunk_by(|one, next| one.0 == next.0) {
+            let part = reasons.iter().map(|(_, part, _)| part).sum::<f32>().min(1.0);
+            let share = reasons.iter().map(|(.., share)| *share).fold(0.0, f32::max);
+            (its_sum, most) = (its_sum + part * share, most.max(share));
+            let of_kind = &mut most_of_one[usize::from(reasons[0].0.1.is_some())];
+            *of_kind = of_kind.max(part);
+        }
+        sum += its_sum.min(most);
+    }
+    sum.min(most_of_one.iter().sum())
 }
 
 #[cfg(test)]
@@ -99,13 +123,35 @@ mod tests {
 
     const SILENT: Kind = Kind::Gap { part: 1.0, lag: None, is_too_slow: false };
 
-    /// Forty routers have carried equal parts of a flood, which ended in second 0.
-    fn lacking(routers: std::ops::Range<u16>, kind: Kind, epoch: Epoch) -> Option<f32> {
-        let carriers = Carriers { exporters: (0..40).collect(), peaks: [1, 40], ..Carriers::default() };
-        let absent =
-            |router| Absence { sender: (0, Some(router)), kind, lack: Lack::Alone, is_counted: false };
-        weigh(Vec::from_iter(routers.map(absent)).iter().enumerate(), (Some(&carriers), 0), [epoch; 2])
+    /// Forty routers at four collectors have carried equal parts of a flood, which ended in second 0.
+    fn weighed(
+        senders: impl Iterator<Item = Sender>,
+        (kind, is_back): (Kind, bool),
+        epoch: Epoch,
+    ) -> Option<f32> {
+        let volume = |packets| floodwall_model::Volume { packets, bytes: 512 * packets };
+        let [collectors, exporters] = [(4, 8), (40, 1)]
+            .map(|(count, peak)| (0..count).map(|it| Carrier::new(it, volume(peak))).collect());
+        let carriers = Carriers { collectors, exporters, peaks: [1, 32].map(volume), ..Carriers::default() };
+        let absent = |sender| Absence { sender, kind, lack: Lack::Alone, is_counted: false, is_back };
+        weigh(Vec::from_iter(senders.map(absent)).iter().enumerate(), (Some(&carriers), 0), [epoch; 2])
             .lacking
+    }
+
+    fn routers(numbers: std::ops::Range<u16>) -> impl Iterator<Item = Sender> {
+        numbers.map(|it| (it / 10, Some(it)))
+    }
+
+    fn lacking(numbers: std::ops::Range<u16>, kind: Kind, epoch: Epoch) -> Option<f32> {
+        weighed(routers(numbers), (kind, false), epoch)
+    }
+
+    #[test]
+    fn carriers_that_are_back_stand_for_their_peak_shares_and_routers_for_no_more_than_their_collector() {
+        let back = [0..2, 0..10, 0..12, 0..40].map(|it| weighed(routers(it), (SILENT, true), 5));
+        assert_eq!(back, [Some(0.0625), Some(0.25), Some(0.3125), None]);
+        let collector = [false, true].map(|it| weighed([(3, None)].into_iter(), (Kind::Away, it), 5));
+        assert_eq!(collector, [None, Some(0.25)]);
     }
 
     #[test]
@@ -116,13 +162,13 @@ mod tests {
     #[test]
     fn loss_at_every_router_stands_for_no_more_than_its_part_of_the_flood() {
         let lost = Kind::Gap { part: 0.5, lag: None, is_too_slow: false };
-        assert_eq!([0..1, 0..40].map(|routers| lacking(routers, lost, 5)), [Some(0.0125), Some(0.5)]);
+        assert_eq!([0..1, 0..40].map(|routers| lacking(routers, lost, 5)), [Some(0.015625), Some(0.5)]);
     }
 
     #[test]
     fn a_flow_caches_lost_datagram_stands_for_its_routers_share_until_its_next_record_is_due() {
         let lost = Kind::Gap { part: 0.5, lag: Some(10), is_too_slow: false };
-        assert_eq!([0..1, 0..40].map(|routers| lacking(routers, lost, 10)), [Some(0.025), None]);
+        assert_eq!([0..1, 0..40].map(|routers| lacking(routers, lost, 10)), [Some(0.03125), None]);
         assert_eq!(lacking(0..40, lost, 11), Some(0.5));
     }
 
@@ -131,13 +177,19 @@ mod tests {
         assert_eq!(lacking(0..1, SILENT, DOUBTED_SECONDS - 1), None);
         assert_eq!(
             [0..1, 0..10, 0..40].map(|routers| lacking(routers, SILENT, DOUBTED_SECONDS)),
-            [Some(0.025), Some(0.25), None]
+            [Some(0.03125), Some(0.25), None]
         );
     }
 
     #[test]
     fn a_silent_router_whose_share_is_unknown_stands_for_all_of_a_flood_of_any_age() {
-        let silent = Absence { sender: (0, Some(1)), kind: SILENT, lack: Lack::Alone, is_counted: false };
+        let silent = Absence {
+            sender: (0, Some(1)),
+            kind: SILENT,
+            lack: Lack::Alone,
+            is_counted: false,
+            is_back: true,
+        };
         assert_eq!(weigh([(0, &silent)].into_iter(), (None, 0), [9 * DOUBTED_SECONDS; 2]).lacking, None);
     }
 }

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use floodwall_account::DUE_SECONDS;
 use floodwall_model::{ByClass, ClassSet, Epoch, Volume};
 use floodwall_wire::delta::{ATTRIBUTION_STANDS, Attribution};
-use floodwall_wire::reading::{CarrierNews, Carriers, Mark, Sender, collector_mark, exporter_mark};
+use floodwall_wire::reading::{Carrier, CarrierNews, Carriers, Sender, collector_mark, exporter_mark};
 use ipnet::IpNet;
 use rangemap::RangeSet;
 
@@ -51,10 +51,10 @@ pub(super) struct Flood {
     told_in: Option<Epoch>,
     /// The peak that they were told then.
     told_peak: u64,
-    /// The packets that each sender brought in a second before the flood, in order.
-    usual: Vec<(Sender, u64)>,
+    /// What each sender brought in a second before the flood, in order.
+    usual: Vec<(Sender, Volume)>,
     /// What collectors have attributed to the second after the flood's last. They are carriers if that is flooded too.
-    next: Vec<(Epoch, Vec<(Sender, u64)>)>,
+    next: Vec<(Epoch, Vec<(Sender, Volume)>)>,
     /// The seconds whose last reading left the whole flood in doubt.
     pub(super) doubted: RangeSet<Epoch>,
     /// What collectors have attributed to seconds whose alarms were lost.
@@ -63,17 +63,15 @@ pub(super) struct Flood {
     early: BTreeMap<Epoch, (usize, ByClass)>,
 }
 
-fn insert(marks: &mut Vec<Mark>, mark: Mark) -> bool {
-    marks.binary_search(&mark).map_err(|place| marks.insert(place, mark)).is_err()
-}
-
-/// Both are in order.
-fn remove_known(marks: &mut Vec<Mark>, known: &[Mark]) {
-    let mut known = known.iter().peekable();
-    marks.retain(|mark| {
-        while known.next_if(|it| *it < mark).is_some() {}
-        known.peek() != Some(&mark)
-    });
+/// Returns whether it is new, or has so much more than before that the controllers should be told.
+fn raise(known: &mut Vec<Carrier>, new: Carrier) -> bool {
+    match known.binary_search_by_key(&new.mark, |it| it.mark) {
+        Ok(place) => known[place].raise(new),
+        Err(place) => {
+            known.insert(place, new);
+            true
+        }
+    }
 }
 
 impl Flood {
@@ -131,13 +129,13 @@ impl Flood {
             let mut sums = Vec::from_iter(each.map(|((collector, source), volume)| {
                 let exporter = source.and_then(|source| sources.streams.exporter_of(collector, source));
                 let sender = (collector_mark(sources.streams.name(collector)), exporter.map(exporter_mark));
-                (sender, volume.packets.min(1 << 48))
+                (sender, volume)
             }));
             sums.sort_unstable_by_key(|((collector, exporter), _)| {
                 u64::from(*collector) << 32 | exporter.map_or(0, |it| u64::from(it) + 1)
             });
             let alike = sums.chunk_by(|one, next| one.0 == next.0);
-            Vec::from_iter(alike.map(|all| (all[0].0, all.iter().map(|(_, packets)| packets).sum::<u64>())))
+            Vec::from_iter(alike.map(|all| (all[0].0, all.iter().map(|(_, it)| *it).sum::<Volume>())))
         };
         if self.onset == Some(epoch + 2) && load <= USUAL_LOAD && self.carriers.is_none() {
             self.usual = brought(epoch..epoch + 1);
@@ -168,7 +166,9 @@ impl Flood {
             let mut late = brought(onset..known.flooded_through + 1);
             late.retain(|(sender, _)| known.unshown.iter().any(|it| overlap(*it, *sender)));
             let seconds = (known.flooded_through + 1 - onset).max(1) as u64;
-            late.iter_mut().for_each(|(_, packets)| *packets = packets.div_ceil(seconds));
+            for (_, Volume { packets, bytes }) in &mut late {
+                (*packets, *bytes) = (packets.div_ceil(seconds), bytes.div_ceil(seconds));
+            }
             self.note_carriers(&late);
         }
         is_flooded
@@ -189,23 +189,30 @@ impl Flood {
         (known.unshown, known.flooded_through) = (unshown, known.flooded_through.max(epoch));
     }
 
-    fn note_carriers(&mut self, brought: &[(Sender, u64)]) {
+    fn note_carriers(&mut self, brought: &[(Sender, Volume)]) {
         let Some(known) = &mut self.carriers else { return };
-        for &(sender, packets) in brought {
-            let at_collector = &self.usual[self.usual.partition_point(|(other, _)| other.0 < sender.0)..];
-            let alike = at_collector
-                .iter()
-                .take_while(|(other, _)| other.0 == sender.0)
-                .filter(|it| overlap(it.0, sender));
-            if packets as f64 > RISE * alike.map(|(_, usual)| *usual as f64).sum::<f64>() {
-                let is_new = insert(&mut known.collectors, sender.0)
-                    | sender.1.is_some_and(|it| insert(&mut known.exporters, it));
-                self.told_in.take_if(|_| is_new);
-                known.peaks[0] = known.peaks[0].max(sender.1.map_or(0, |_| packets));
+        for together in brought.chunk_by(|one, next| one.0.0 == next.0.0) {
+            let (collector, mut has_carried) = (together[0].0.0, false);
+            let usual = &self.usual[self.usual.partition_point(|(other, _)| other.0 < collector)..];
+            for &(sender, volume) in together {
+                let alike = usual
+                    .iter()
+                    .take_while(|(other, _)| other.0 == collector)
+                    .filter(|it| overlap(it.0, sender));
+                if volume.packets as f64 > RISE * alike.map(|(_, usual)| usual.packets as f64).sum::<f64>() {
+                    let is_news =
+                        sender.1.is_some_and(|it| raise(&mut known.exporters, Carrier::new(it, volume)));
+                    self.told_in.take_if(|_| is_news);
+                    known.peaks[0] = known.peaks[0].larger(sender.1.map_or(Volume::ZERO, |_| volume));
+                    has_carried = true;
+                }
+            }
+            let volume = together.iter().map(|(_, it)| *it).sum();
+            if has_carried && raise(&mut known.collectors, Carrier::new(collector, volume)) {
+                self.told_in = None;
             }
         }
-        known.peaks[1] =
-            known.peaks[1].max(brought.iter().map(|(_, packets)| *packets).fold(0, u64::saturating_add));
+        known.peaks[1] = known.peaks[1].larger(brought.iter().map(|(_, it)| *it).sum());
     }
 
     /// Takes what a collector has counted of the traffic that the rule matches. Its alarms name no routers for that.
@@ -235,9 +242,8 @@ impl Flood {
         let is_next = epoch == self.known().1 + 1;
         if (may_be_flooded || is_next) && self.onset.is_none_or(|onset| onset <= epoch) {
             let mark = collector_mark(sources.streams.name(collector));
-            let each = exporters
-                .iter()
-                .map(|(address, volume)| ((mark, Some(exporter_mark(*address))), volume.packets));
+            let each =
+                exporters.iter().map(|(address, volume)| ((mark, Some(exporter_mark(*address))), *volume));
             match Vec::from_iter(each) {
                 each if may_be_flooded => self.note_carriers(&each),
                 each => self.next.push((epoch, each)),
@@ -284,12 +290,12 @@ impl Flood {
             None => CarrierNews::Wanted,
             Some(known)
                 if self.told_in.is_some_and(|told| (0..RETOLD_SECONDS).contains(&(now - told)))
-                    && known.peaks[1] as f64 <= RISE * self.told_peak as f64 =>
+                    && known.peaks[1].packets as f64 <= RISE * self.told_peak as f64 =>
             {
                 CarrierNews::Unchanged
             }
             Some(known) => {
-                (self.told_in, self.told_peak) = (Some(now), known.peaks[1]);
+                (self.told_in, self.told_peak) = (Some(now), known.peaks[1].packets);
                 CarrierNews::Known(Box::new(known.clone()))
             }
         }
@@ -298,9 +304,7 @@ impl Flood {
     /// Makes a cover stand for another flood too.
     pub(super) fn inherit(&mut self, theirs: Option<Carriers>) {
         self.told_in = None;
-        self.carriers = self.carriers.take().zip(theirs).map(|(mut own, mut theirs)| {
-            // A storm's victims have the same thousands of routers, which need not be sorted in each time.
-            remove_known(&mut theirs.exporters, &own.exporters);
+        self.carriers = self.carriers.take().zip(theirs).map(|(mut own, theirs)| {
             let mut unshown = [&own.unshown[..], &theirs.unshown].concat();
             unshown.sort();
             unshown.dedup();

@@ -8,6 +8,7 @@ mod doubt;
 mod flood;
 mod floods;
 mod mending;
+mod returns;
 mod sheet;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -246,9 +247,9 @@ impl Readings {
     }
 
     /// Finds the doubts that are gone although their windows have not changed: a flow cache has reported, the siblings have
-    /// confirmed a silence, or the carriers have become known. They go from the start of a run of seconds.
+    /// confirmed a silence, or the carriers have become known. They go from the start of a run of seconds, or where a sender is back.
     fn review_doubts(&mut self, windows: &Windows, sources: &Sources) {
-        let mut absences = BTreeMap::new();
+        let (mut absences, revised) = (BTreeMap::new(), self.absences.returns.take_revised());
         let Some(oldest) = self.read.keys().next().copied() else { return };
         for (target, flood) in &self.floods.by_target {
             let mut is_gone = |epoch: &Epoch| {
@@ -260,6 +261,8 @@ impl Readings {
             };
             for run in flood.doubted.iter() {
                 let gone = (run.start.max(oldest)..run.end).take_while(&mut is_gone);
+                self.floods.looks.extend(gone.map(|epoch| (epoch, *target)));
+                let gone = revised.range(run.clone()).copied().filter(&mut is_gone);
                 self.floods.looks.extend(gone.map(|epoch| (epoch, *target)));
             }
         }

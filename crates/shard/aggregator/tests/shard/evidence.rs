@@ -595,3 +595,25 @@ async fn a_router_that_brought_only_usual_traffic_holds_no_rule_for_over_ten_min
     shard.run(600.0).await;
     assert_eq!(shard.lacking(4), Some(0.0), "it stands for the flood");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_carrier_that_is_back_after_a_short_gap_stands_for_its_own_peak_share() {
+    for (away_seconds, is_allowed_for) in [(9, true), (20, false)] {
+        let mut shard = Shard::start().await;
+        (shard.collectors[0].flood, shard.collectors[1].flood) = (FLOOD / 20, FLOOD / 200);
+        shard.run(1.0).await;
+        shard.block_victim();
+        shard.run(4.0).await;
+        shard.collectors.iter_mut().for_each(|it| it.flood = 0);
+        shard.run(10.0).await;
+        shard.collectors[1].running = false;
+        shard.run(away_seconds as f64).await;
+        assert_eq!(shard.lacking(4), None);
+        shard.restart_collector(1);
+        shard.run(7.0).await;
+        for seconds_ago in 8..=7 + away_seconds {
+            let is_share = shard.lacking(seconds_ago).map(|it| (1.0 / 11.0..0.11).contains(&it));
+            assert_eq!(is_share, is_allowed_for.then_some(true), "{seconds_ago} s ago");
+        }
+    }
+}

@@ -1,7 +1,8 @@
 //! Sums each ruled target's seconds by exporter, and makes attributions of what the replicas do not know yet.
 //!
 //! The replicas need to know which exporters bring a flood, and roughly how much of it a collector had while its alarms
-//! were lost. So a second has an attribution only if it has a new exporter, or is larger than the last that had one.
+//! were lost. So a second has an attribution only if some exporter has never brought as much, or if it is larger than the last
+//! that had one.
 
 use floodwall_model::{Epoch, Volume};
 use floodwall_wire::delta::ATTRIBUTION_STANDS;
@@ -36,8 +37,8 @@ struct Key {
 
 struct Ruled {
     target: IpNet,
-    /// The exporters that have been named, in order.
-    named: SmallVec<[u32; 8]>,
+    /// The exporters that have been named, in order, each with the most packets that it was said to bring.
+    named: SmallVec<[(u32, f32); 4]>,
     /// The second of its last attribution, and that one's sum.
     told: Option<(Epoch, Volume)>,
 }
@@ -130,18 +131,23 @@ impl Ruled {
         if self.named.len() > MOST_NAMED {
             self.named.clear();
         }
-        let (known, sum) = (self.named.len(), shares.iter().map(|(_, volume)| *volume).sum::<Volume>());
-        for (exporter, _) in shares {
-            if let Err(place) = self.named.binary_search(exporter) {
-                self.named.insert(place, *exporter);
-            }
-        }
+        let sum = shares.iter().map(|(_, volume)| *volume).sum::<Volume>();
+        let has_risen = shares.iter().any(|(exporter, volume)| {
+            let place = self.named.binary_search_by_key(exporter, |(it, _)| *it).ok();
+            place.is_none_or(|at| volume.packets as f64 > rise * f64::from(self.named[at].1))
+        });
         let stands = |(at, told): (Epoch, Volume)| {
             (1..ATTRIBUTION_STANDS).contains(&(epoch - at)) && sum.within(told.times(rise))
         };
-        let is_news = self.named.len() > known || !self.told.is_some_and(stands);
+        let is_news = has_risen || !self.told.is_some_and(stands);
         if is_news {
             self.told = Some((epoch, sum));
+            for &(exporter, Volume { packets, .. }) in shares {
+                match self.named.binary_search_by_key(&exporter, |(it, _)| *it) {
+                    Ok(at) => self.named[at].1 = self.named[at].1.max(packets as f32),
+                    Err(at) => self.named.insert(at, (exporter, packets as f32)),
+                }
+            }
         }
         is_news
     }
@@ -172,6 +178,17 @@ mod tests {
         }
         let whole = Vec::from_iter((0..7).map(|exporter| (exporter, Volume { packets: 40, bytes: 360 })));
         assert!(sent == vec![(10, whole); 500]);
+    }
+
+    #[test]
+    fn a_flood_that_moves_to_a_router_which_had_little_of_it_is_news() {
+        let mut ruled = Ruled { target: IpNet::default(), named: SmallVec::new(), told: None };
+        let news = [(1, 90), (2, 90), (3, 10), (4, 90)].map(|(epoch, first)| {
+            let shares =
+                [(0, first), (1, 100 - first)].map(|(it, packets)| (it, Volume { packets, bytes: 0 }));
+            ruled.is_news(epoch, &shares, RISE[0])
+        });
+        assert_eq!(news, [true, false, true, false]);
     }
 
     #[test]
