@@ -25,7 +25,7 @@ with cluster:
 
     def burst(tick):
         first.append(tick)
-        group, step = divmod(tick - first[0], 30)
+        group = (tick - first[0]) // 30
         return bursts[250 * group:250 * group + 250] * 2
 
     traffic.play("bursts", burst)

@@ -9,7 +9,16 @@ With --control nothing is missing, and both end.
 
 import time
 
-from history_rig import Cluster, Drops, broken, finish, is_control, private_network, sleep_until, wait_for
+from history_rig import (
+    Cluster,
+    Drops,
+    broken,
+    finish,
+    is_control,
+    private_network,
+    sleep_until,
+    wait_for,
+)
 from load_rig import Traffic, record
 
 SPREAD, LONE = "198.18.0.7", "198.18.1.7"

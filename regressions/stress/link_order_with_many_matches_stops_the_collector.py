@@ -11,7 +11,18 @@ import random
 import struct
 import time
 
-from sizes_rig import HEADER, OTHERS, Bystanders, Cluster, Router, finish, is_control, private_network, record, sleep_until
+from sizes_rig import (
+    HEADER,
+    OTHERS,
+    Bystanders,
+    Cluster,
+    Router,
+    finish,
+    is_control,
+    private_network,
+    record,
+    sleep_until,
+)
 
 FIELDS = [(8, 4), (12, 4), (153, 8), (4, 1), (6, 1), (7, 2), (11, 2), (2, 4), (1, 4), (34, 4), (10, 4)]
 

@@ -11,7 +11,16 @@ With --control the list has 33 sources.
 import sys
 import time
 
-from sizes_rig import HEADER, OTHERS, Bystanders, Cluster, finish, is_control, private_network, sleep_until
+from sizes_rig import (
+    HEADER,
+    OTHERS,
+    Bystanders,
+    Cluster,
+    finish,
+    is_control,
+    private_network,
+    sleep_until,
+)
 
 private_network()
 order = {"target": "198.18.0.7", "matches": [f"udp src 11.{n >> 8}.{n & 255}.9" for n in range(33 if is_control() else 10_000)]}

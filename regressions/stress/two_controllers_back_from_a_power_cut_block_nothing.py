@@ -25,8 +25,7 @@ def flood(hosts):
 private_network()
 cluster = Cluster("customer,prefix,host_pps,subnet_pps,prefix_pps\nacme,198.18.0.0/15,20k,1G,1G\nother,192.168.0.0/24,1G,1G,1G\n", enforcers=1)
 with open(cluster.dir + "/floodwall.toml", "a") as file:
-    for n in range(1, 500):
-        file.write(f'\n[[node]]\nname = "enforcer-{n}"\nrole = "enforcer"\nhost = "127.0.0.1"\nhttp_port = {31000 + n}\n')
+    file.writelines(f'\n[[node]]\nname = "enforcer-{n}"\nrole = "enforcer"\nhost = "127.0.0.1"\nhttp_port = {31000 + n}\n' for n in range(1, 500))
 with cluster:
     traffic = Traffic(cluster, "192.168.0.1")
     traffic.play("old", flood(OLD))
