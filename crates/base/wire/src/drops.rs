@@ -32,6 +32,8 @@ pub struct Drops {
     pub counting: Counting,
     /// The counters are those of real packets, so what they lack has not been dropped.
     pub is_measured: bool,
+    /// The edge's kernel has lately merged TCP segments, of any traffic.
+    pub merges: bool,
     /// The pollers that the enforcer waits for, and the second in which it started. One that has lost its disk knows too few.
     pub pollers: (Headcount, Epoch),
     pub can_blackhole: bool,

@@ -66,6 +66,8 @@ pub(crate) struct Roll {
     pub(crate) lacks_counters: bool,
     /// Some edge is a kernel, which counts and limits IP packets.
     pub(crate) has_kernel: bool,
+    /// Some kernel was merging TCP segments.
+    pub(crate) has_merged: bool,
     /// Some edge's counters do not show what its filters do, and some edge's are posted to it.
     is_unmeasured: bool,
     is_posted: bool,
@@ -84,6 +86,7 @@ impl Roll {
         self.lacks_counters |= drops.counting == Counting::OnlyExported;
         self.is_unmeasured |= !drops.is_measured || !drops.has_every_filter;
         self.has_kernel |= drops.is_kernels();
+        self.has_merged |= drops.merges;
         self.is_posted |= drops.counting != Counting::Device;
         let counts_all =
             drops.has_every_filter && matches!(drops.counting, Counting::Device | Counting::Routers);

@@ -13,9 +13,9 @@ use crate::entry::Counted;
 const MOST_FRAMING: u64 = LINK_BYTES as u64 + 6;
 /// The bytes of a bare IP header.
 pub(crate) const SHORTEST_PACKET: u64 = 20;
-/// What merging saves for each segment, at the most: the headers of IPv6 and of TCP with timestamps.
-const HEADERS: u64 = 72;
-/// A segment up to this long may be all headers and options. Those are never merged.
+/// What merging saves for each segment: the headers of IPv4 or IPv6, and of TCP without timestamps or with them.
+const HEADERS: [u64; 4] = [40, 52, 60, 72];
+/// A segment up to this long may be all headers and options. It is taken to have data only where a kernel merges some.
 const BARE_SEGMENT: u64 = 100;
 
 /// The default leaves counters as they are.
@@ -23,19 +23,19 @@ const BARE_SEGMENT: u64 = 100;
 pub(crate) struct Units {
     /// The least and the most bytes that the export adds to a packet.
     link_bytes: [u64; 2],
-    /// The payload of the segments that may have been merged.
-    payload: Option<u64>,
+    /// The length of the segments that may have been merged.
+    segment: Option<u64>,
 }
 
 impl Units {
     /// `exported_tcp` is what the export shows of the TCP that the filter hits. It is newer than the flood's framing.
-    pub(crate) fn new(framing: Option<Framing>, exported_tcp: Volume) -> Self {
+    pub(crate) fn new(framing: Option<Framing>, exported_tcp: Volume, merges: bool) -> Self {
         let link_bytes = framing.map_or([0, MOST_FRAMING], |it| [it.link_bytes.into(); 2]);
         let exported = exported_tcp.bytes.checked_div(exported_tcp.packets);
         let length = exported.map(|it| it.saturating_sub(link_bytes[0]));
         let length = length.or(framing.and_then(|it| it.segment_bytes).map(u64::from));
-        let length = length.filter(|it| *it > BARE_SEGMENT).unwrap_or(LONGEST_PACKET.into());
-        Self { link_bytes, payload: Some(length - HEADERS) }
+        let bare = if merges { HEADERS[0] } else { BARE_SEGMENT };
+        Self { link_bytes, segment: length.filter(|it| *it > bare).or(Some(LONGEST_PACKET.into())) }
     }
 
     pub(crate) fn lacks_framing(self) -> bool {
@@ -57,10 +57,13 @@ impl Units {
     }
 
     fn most(self, counted: Volume, may_be_merged: bool) -> Volume {
-        let data = counted.bytes.saturating_sub(counted.packets.saturating_mul(HEADERS));
-        let segments = self.payload.filter(|_| may_be_merged).map_or(0, |payload| data / payload);
-        let packets = segments.saturating_sub(counted.packets);
-        Self::framed(counted + Volume { packets, bytes: packets.saturating_mul(HEADERS) }, self.link_bytes[1])
+        let hidden = self.segment.filter(|_| may_be_merged).and_then(|length| {
+            let headers = HEADERS.into_iter().rfind(|it| *it < length)?;
+            let data = counted.bytes.saturating_sub(counted.packets.saturating_mul(headers));
+            let packets = (data / (length - headers)).saturating_sub(counted.packets);
+            Some(Volume { packets, bytes: packets.saturating_mul(headers) })
+        });
+        Self::framed(counted + hidden.unwrap_or_default(), self.link_bytes[1])
     }
 
     /// A counter's rate is an upper end, and all else that it has is a lower one.
@@ -90,11 +93,19 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn short_segments_are_taken_to_have_data_only_where_a_kernel_merges() {
+        let (framing, trains) =
+            (Framing { link_bytes: 0, segment_bytes: Some(80) }, Volume { packets: 150, bytes: 150 * 440 });
+        let most = |merges| Units::new(Some(framing), Volume::ZERO, merges).most(trains, true).packets;
+        assert!(most(false) == 150 && most(true) >= 1500);
+    }
+
     proptest! {
         #[test]
         fn the_two_ends_hold_the_frames_however_their_segments_were_merged(
             trains in prop::collection::vec(1..40_u64, 1..50),
-            (headers, payload) in (prop::sample::select(&[40, 52, 60, 72_u64]), 61..1428_u64),
+            (headers, payload) in (prop::sample::select(&[40, 52, 60, 72_u64]), 1..1428_u64),
             link_bytes in 0..=32_u8,
             knows_framing: bool,
         ) {
@@ -104,8 +115,8 @@ mod tests {
             let counted = Volume { packets, bytes: packets * headers + segments * payload };
             let framing = Framing { link_bytes, segment_bytes: Some(length as u16) };
             let units = match knows_framing {
-                true => Units::new(Some(framing), Volume::ZERO),
-                false => Units { link_bytes: [0, MOST_FRAMING], ..Units::new(Some(framing), Volume::ZERO) },
+                true => Units::new(Some(framing), Volume::ZERO, true),
+                false => Units { link_bytes: [0, MOST_FRAMING], ..Units::new(Some(framing), Volume::ZERO, true) },
             };
             prop_assert!(units.least(counted).within(frames) && frames.within(units.most(counted, true)));
             if knows_framing && packets == segments {

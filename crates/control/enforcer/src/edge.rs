@@ -88,6 +88,11 @@ trait Edge {
         None
     }
 
+    /// Whether TCP segments were merged ahead of its counters, in the time before the last reading.
+    fn merges(&self) -> bool {
+        false
+    }
+
     /// How many updates it has sent its routers since this was last asked.
     fn take_sent(&mut self) -> usize {
         0
@@ -409,6 +414,7 @@ impl Keeper {
             .map(|it| it.target)
             .collect();
         installed.handle_carried(carried, now);
+        installed.merged_at = installed.merged_at.max(edge.merges().then_some(now));
         installed.diversions = edge.diversions(filters, terms);
 
         let why = "this edge has no `flowspec`, and the rule is not diverted or blackholed";

@@ -17,6 +17,8 @@ use crate::pollers::{Of, POSTED_WITHIN, Pollers, Source};
 use crate::wanted::{Filters, Wanted};
 
 const MOST_LACKING: usize = 256;
+/// A counter is spread over the time between two readings, so word of merged segments holds this long.
+const MERGES_FOR_SECONDS: Epoch = 5;
 /// All edges together list about so many waiting filters. One with more than its share reports only the version that it has whole.
 const MOST_QUEUED: usize = 120_000;
 
@@ -82,6 +84,8 @@ pub(crate) struct Installed {
     pub(crate) routes: usize,
     /// As in [`EdgeReport`].
     pub(crate) coarse: Vec<IpNet>,
+    /// When its kernel was last seen to merge TCP segments.
+    pub(crate) merged_at: Option<Time>,
     pub(crate) counters: Counters,
     /// A simulated edge plays one that can neither count nor export its drops.
     pub(crate) plays_blind: bool,
@@ -383,7 +387,8 @@ impl Installed {
         };
         let pollers = (self.pollers.headcount(instant), *self.first_second.get_or_insert(second.epoch));
         let (coarse, uncounted) = (self.coarse.clone(), uncounted.into_iter().collect());
-        Drops { coarse, filters, counting, is_measured, pollers, uncounted, ..second }
+        let merges = self.merged_at.is_some_and(|at| second.epoch - at.epoch() <= MERGES_FOR_SECONDS);
+        Drops { merges, coarse, filters, counting, is_measured, pollers, uncounted, ..second }
     }
 }
 

@@ -16,10 +16,12 @@ mod jumps;
 mod source;
 #[cfg(test)]
 mod tests;
+mod trains;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use floodwall_model::{LONGEST_PACKET, Volume};
+use floodwall_model::{Filter, LONGEST_PACKET, Volume};
 use ipnet::IpNet;
 use itertools::Itertools;
 use serde::Deserialize;
@@ -28,9 +30,10 @@ use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::batches::{Step, nft, send};
-use self::chains::{Chain, Level, chain_name, scope_of, target_of};
+use self::chains::{Chain, Level, chain_name, scope_of, target_of, trial_of};
 use self::jumps::{Jumps, ListedMap};
 use self::source::Source;
+use self::trains::{Merges, Trials};
 use super::{Counted, Edge, EdgeError, Lack, Terms};
 use crate::wanted::Filters;
 
@@ -44,6 +47,10 @@ pub(super) struct Nftables {
     wanted: BTreeMap<String, Chain>,
     /// What each of them was made from.
     sources: BTreeMap<IpNet, Source>,
+    /// The filters that are widened to take merged segments.
+    forms: Filters,
+    trials: Trials,
+    merges: Merges,
     table: Known,
     has_written: bool,
     /// What has been read and not returned, because the reading was cancelled.
@@ -62,6 +69,8 @@ struct Known {
     genuine: BTreeMap<String, Option<u64>>,
     /// The counters that no rule uses. They go once their last counts have been read.
     idle: BTreeSet<String>,
+    /// What the counters of trials had grown by in the last listing.
+    passed: Vec<(IpNet, u64)>,
     /// The kernel's number for the table, which changes when a ruleset is loaded.
     handle: Option<u64>,
     /// It holds something that no enforcer would have made.
@@ -76,7 +85,10 @@ impl Edge for Nftables {
         nft(&["add", "table", "inet", "floodwall"], "").await?;
         let json = nft(&["--json", "list", "table", "inet", "floodwall"], "").await?;
         let idle = std::mem::take(&mut self.table.idle);
-        self.drops.extend(self.table.read(serde_json::from_slice(&json)?));
+        let drops = self.table.read(serde_json::from_slice(&json)?);
+        self.merges.read();
+        self.trials.handle_reading(&drops, &self.table.passed, &self.merges);
+        self.drops.extend(drops);
         let spent = idle.iter().filter(|name| self.table.counters.contains_key(*name));
         let commands = spent.map(|name| format!("delete counter {TABLE} {name}")).collect_vec();
         // It fails if a foreign rule uses one of them, which the next batch removes.
@@ -92,16 +104,32 @@ impl Edge for Nftables {
 
     fn compile(&mut self, filters: &Filters, terms: Terms<'_>) {
         let (mut old, sources) = (std::mem::take(&mut self.wanted), std::mem::take(&mut self.sources));
+        self.trials.follow(filters);
+        self.forms =
+            filters.iter().filter_map(|(target, it)| Some((*target, self.trials.form(it)?))).collect();
         let chains = filters.iter().map(|(&target, filter)| {
+            let (filter, on_trial) =
+                (self.forms.get(&target).unwrap_or(filter), self.trials.counted(target).into());
             let narrower = filters.range(target..).skip(1).map(|(inner, _)| *inner);
             let cells =
                 narrower.take_while(|inner| target.contains(inner)).chain(terms.guard.rows_inside(target));
-            let source = &*self.sources.entry(target).or_insert(Source::of(filter, cells, terms.trusted));
+            let source = &*self
+                .sources
+                .entry(target)
+                .or_insert(Source { on_trial, ..Source::of(filter, cells, terms.trusted) });
             let name = chain_name(target);
             let chain = old.remove(&name).filter(|_| sources.get(&target) == Some(source));
             (name, chain.unwrap_or_else(|| Chain::filter(target, source)))
         });
         self.wanted = chains.collect();
+    }
+
+    fn form<'a>(&'a self, filter: &'a Arc<Filter>) -> &'a Arc<Filter> {
+        self.forms.get(&filter.target).unwrap_or(filter)
+    }
+
+    fn merges(&self) -> bool {
+        self.merges.has_any()
     }
 
     fn is_empty(&self) -> bool {
@@ -163,10 +191,10 @@ impl Known {
                 let now = Volume { packets, bytes };
                 // What a counter held when this process first saw it was dropped nobody knows when. The same goes for
                 // one that has fallen, or came with a saved ruleset.
-                if let Some(old) = before.counters.get(&name).filter(|_| is_same_table)
-                    && let Some((target, scope)) = scope_of(&name)
-                {
-                    drops.push(Counted { target, scope, dropped: now.zip(*old, u64::saturating_sub) });
+                if let Some(old) = before.counters.get(&name).filter(|_| is_same_table) {
+                    let dropped = now.zip(*old, u64::saturating_sub);
+                    drops.extend(scope_of(&name).map(|(target, scope)| Counted { target, scope, dropped }));
+                    self.passed.extend(trial_of(&name).map(|target| (target, dropped.packets)));
                 }
                 self.counters.insert(name, now);
             }

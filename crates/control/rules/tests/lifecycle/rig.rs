@@ -700,6 +700,7 @@ impl Rig {
             let uncounted = targets.filter(|_| second.uncounted && index == 0).collect();
             let version = second.stuck_at.unwrap_or(self.ledger.version());
             let drops = Some(Drops {
+                merges: false,
                 epoch,
                 is_whole: true,
                 versions: [std::mem::replace(&mut self.versions[index], version), version],

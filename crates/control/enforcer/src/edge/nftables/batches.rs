@@ -11,8 +11,8 @@ use tokio::process::Command;
 
 use crate::edge::EdgeError;
 
-/// How nft words `EMSGSIZE`.
-const TOO_LONG: &str = "Message too long";
+/// How nft begins to word `EMSGSIZE`, with glibc or with musl.
+const TOO_LONG: &str = "Message too l";
 
 /// Commands that should take effect together.
 #[derive(Debug, Default)]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{Filter, Match};
+use floodwall_model::{Filter, Match, Selector};
 use floodwall_policy as policy;
 use floodwall_wire::drops::order_mark;
 use ipnet::IpNet;
@@ -20,6 +20,8 @@ pub(super) struct Source {
     pub(super) reach: Option<(Vec<IpNet>, Matches)>,
     /// The narrower filters and rows, which are counted apart.
     pub(super) cells: Vec<IpNet>,
+    /// What is only counted, if the filter passes it. See [`trains`](super::trains).
+    pub(super) on_trial: Vec<Selector>,
 }
 
 /// A term's matches. An order that is about to run out comes after those that stay and has a counter of its own, so that counts
@@ -49,7 +51,7 @@ impl Source {
             (prefixes, Matches::apart(filter, matches.partition(|it| staying.contains(it))))
         });
         let (_, main) = terms.next().expect("every filter has a first term");
-        Self { main, except: filter.except.clone(), reach: terms.next(), cells }
+        Self { main, except: filter.except.clone(), reach: terms.next(), cells, on_trial: Vec::new() }
     }
 }
 
