@@ -62,6 +62,11 @@ impl Queue {
         self.in_order.values().nth(position)
     }
 
+    /// The severity that a waiting subject was put with.
+    pub(crate) fn severity_of(&self, subject: &Subject) -> Option<Severity> {
+        self.places.get(subject)?.0.0.0
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.places.len()
     }

@@ -195,7 +195,13 @@ impl Reconciler {
             Style::Chat(most) => {
                 self.follow(ledger, now);
                 self.find_unheard_incident(ledger);
-                if let Some(call) = self.next_events(most, ledger, now) {
+                self.triage(ledger, now);
+                // An incident that is going on waits for no warning and no operator's rule.
+                let is_pressing = self.queue.get(0).is_some_and(|it| self.queue.severity_of(it).is_some());
+                let pages = if is_pressing { self.next_switches(ledger, now) } else { Vec::new() };
+                if !pages.is_empty() {
+                    return pages;
+                } else if let Some(call) = self.next_events(most, ledger, now) {
                     return vec![call];
                 }
             }
@@ -376,15 +382,22 @@ impl Reconciler {
     /// Gives each subject that has come up its place in the queue, if a call is due for it.
     fn triage(&mut self, ledger: &Ledger, now: Time) {
         for subject in std::mem::take(&mut self.come_up) {
-            let Some(Switch { rule, .. }) = self.switch(&subject, ledger, now) else {
-                self.queue.remove(&subject);
-                continue;
-            };
-            // A script's bans keep their order.
-            let severity = (rule.filter(|rule| self.pages() && rule.ending.is_none()))
-                .map(|rule| Severity::of(&rule, self.overdue(&subject, ledger, now).is_some()));
-            self.queue.put(subject, severity, now);
+            match self.switch(&subject, ledger, now) {
+                Some(switch) => self.queue.put(subject, self.severity(&switch, ledger, now), now),
+                None => _ = self.queue.remove(&subject),
+            }
         }
+    }
+
+    /// A script's bans have none, and so keep their order.
+    fn severity(
+        &self,
+        Switch { subject, rule, .. }: &Switch,
+        ledger: &Ledger,
+        now: Time,
+    ) -> Option<Severity> {
+        let rule = rule.as_ref().filter(|rule| self.pages() && rule.ending.is_none())?;
+        Some(Severity::of(rule, self.overdue(subject, ledger, now).is_some()))
     }
 
     fn next_switches(&mut self, ledger: &Ledger, now: Time) -> Vec<Call> {
@@ -399,6 +412,10 @@ impl Reconciler {
             && let Some(subject) = self.queue.get(calls.len()).cloned()
         {
             match self.switch(&subject, ledger, now) {
+                // It has become milder since it was queued.
+                Some(switch) if self.severity(&switch, ledger, now) < self.queue.severity_of(&subject) => {
+                    self.queue.put(subject, self.severity(&switch, ledger, now), now);
+                }
                 Some(switch) => calls.push(Call::Switch(switch)),
                 None => _ = self.queue.remove(&subject),
             }
