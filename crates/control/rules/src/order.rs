@@ -67,9 +67,9 @@ impl Order {
     /// Whether `other` adds nothing to it, at any time, in a row with this action.
     pub(crate) fn holds(&self, other: &Self, by_row: Action) -> bool {
         let outlasts = self.until.is_none_or(|own| other.until.is_some_and(|theirs| theirs <= own));
-        // The same order, given again, brings its own communities.
+        // The same order, given again, brings its own communities. Only an admin can name any, so naming none takes none away.
         let has_communities = other.communities.iter().all(|it| self.communities.contains(it))
-            || (self.measure, self.until) == (other.measure, other.until);
+            || ((self.measure, self.until) == (other.measure, other.until) && !self.communities.is_empty());
         outlasts
             && has_communities
             && match self.measure.as_match(by_row).zip(other.measure.as_match(by_row)) {

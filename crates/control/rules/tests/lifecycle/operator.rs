@@ -301,6 +301,7 @@ fn an_order_keeps_its_communities_beside_a_wider_one_and_changes_them_when_it_is
     assert_eq!(give("udp", ""), ["udp src-port 53: 1:1"]);
     assert_eq!(give("udp src-port 53", "1:2"), ["udp src-port 53: 1:2"]);
     assert_eq!(give("udp", "1:2 1:3"), ["udp: 1:2 1:3"]);
+    assert!(matches!(rig.apply(Command::Block(order("udp", None))), Err(Refusal::WouldUnblock { .. })));
 }
 
 /// Comparing all pairs would take hours.
