@@ -47,6 +47,7 @@ impl Samples {
         for (run, samples) in self.by_run() {
             forwarder.set_exporter(run.exporter);
             forwarder.begin(run.source, run.sent, run.arrived);
+            forwarder.add_to_links(run.exporter, samples, run.arrived);
             match run.are_flows {
                 true => samples.iter().for_each(|sample| forwarder.add_flow(sample)),
                 false => samples.iter().for_each(|sample| forwarder.add(sample)),

@@ -24,14 +24,17 @@ const NEW_ROUTER: u8 = 1 << 7;
 const DEVIATIONS: f64 = 4.0;
 /// A record counts in its last second only, so packets also tell how many samples there were. No router samples more thinly.
 const THINNEST_RATE: u64 = 1 << 16;
-const FULL_PACKET_BITS: f64 = 8.0 * 1520.0;
+/// On a link, the bits of the shortest packet before its padding, and of a full one.
+const PACKET_BITS: [f64; 2] = [8.0 * 48.0, 8.0 * 1520.0];
 
 /// The bits that a count took on its link, and by how many chance may have missed them.
 pub fn bits_and_margin(count: Count, at_least: f64) -> (f64, f64) {
     let bits = bits_on_link(count.volume()) as f64;
     let samples = count.records.max(count.packets / THINNEST_RATE).max(1) as f64;
-    // Samples of unlike sizes vary more, and at most as if all their bits were in full packets.
-    let weight = (FULL_PACKET_BITS * count.packets as f64).max(bits) / samples;
+    // Samples of unlike sizes vary more, and most if each is either the shortest or a full one.
+    let (packets, [short, full]) = (count.packets as f64, PACKET_BITS);
+    let unpadded = (8.0 * (count.bytes as f64 + 20.0 * packets)).max(short * packets).max(1.0);
+    let weight = ((short + full - short * full * packets / unpadded) * packets).max(bits) / samples;
     (bits, DEVIATIONS * (weight * bits.max(at_least)).sqrt())
 }
 

@@ -62,7 +62,7 @@ impl Portraits {
         let ask = |name| self.controller.ask(name, Request::Draw(draw.clone().into()), PATIENCE);
         let (replies, was_counted_whole) = tokio::join!(
             join_all(collectors.iter().map(|it| ask(&it.name))),
-            timeout(PATIENCE, self.was_counted_whole(at, draw.seconds.into()))
+            timeout(PATIENCE, self.was_counted_whole(at, &draw))
         );
         let answers = Vec::from_iter(replies.into_iter().filter_map(|reply| match reply {
             Reply::Drawn(drawn) => Some(drawn),
@@ -80,12 +80,21 @@ impl Portraits {
     }
 
     /// Only the counts know which routers are missing.
-    async fn was_counted_whole(&self, now: Time, seconds: i64) -> bool {
+    async fn was_counted_whole(&self, now: Time, draw: &Draw) -> bool {
+        let seconds = i64::from(draw.seconds);
         let (window, question) = (Period::Window(now.epoch() - SETTLED_SECONDS), Default::default());
         let (window, minutes) = tokio::join!(self.reader.ask(window, &question), async {
             let span = now.epoch() - seconds..now.epoch();
             if seconds < 60 { Ok(Vec::new()) } else { self.reader.series(&Subject::Carrier, span).await }
         });
+        // A flow cache that holds records back for longer gives all of them or none. Only links' specimens allow for that.
+        let is_held_back = async {
+            let first = Period::Window(now.epoch() - seconds);
+            self.reader.ask(first, &question).await.is_ok_and(|it| it.status == Status::Open)
+        };
+        if draw.link.is_none() && (SETTLED_SECONDS + 1..60).contains(&seconds) && is_held_back.await {
+            return false;
+        }
         window.is_ok_and(|it| it.status != Status::Partial && it.missing.is_empty())
             && minutes.is_ok_and(|all| all.iter().all(|(_, it)| it.status == Status::Complete))
     }

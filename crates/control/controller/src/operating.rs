@@ -148,6 +148,11 @@ impl Handle {
         look(&self.0.state.borrow().access)
     }
 
+    /// Whether a request with this key has been made or refused, as far as this controller has the log.
+    pub fn has_answered(&self, key: u64) -> bool {
+        self.0.state.borrow().has_answered(key)
+    }
+
     /// Once the files that this controller started with are in force, returns their revision's digest.
     pub async fn files_in_force(&self) -> Option<u64> {
         let started = (*self.0.started.subscribe().wait_for(Option::is_some).await.ok()?)?;

@@ -338,6 +338,10 @@ impl State {
         }
     }
 
+    pub(crate) fn has_answered(&self, key: u64) -> bool {
+        self.repeats.outcome(key).is_some()
+    }
+
     /// A refusal is kept too, or a try that arrives after it could still make the change. Files for a version that has passed
     /// can never be taken, so theirs is not, and a sync can start again under its key.
     fn answer_once(&mut self, deed: Deed, request: Request, at: Time) -> Outcome {

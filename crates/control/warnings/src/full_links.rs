@@ -12,6 +12,8 @@ use floodwall_model::{
 use floodwall_rules::{Concern, EndedBy, Finding, Warning, WarningNews, Warnings};
 use floodwall_sketch::{Bounds, Key, bits_and_margin};
 
+use crate::rates::Rates;
+
 /// A link must be over its share for at least so long. One with few samples may need up to the second number to be sure of.
 const SPANS: [usize; 2] = [5, 60];
 const CALM_SECONDS: u32 = 300;
@@ -37,7 +39,10 @@ struct Course {
 }
 
 #[derive(Default)]
-pub(crate) struct FullLinks(BTreeMap<LinkId, Course>);
+pub(crate) struct FullLinks {
+    courses: BTreeMap<LinkId, Course>,
+    pub(crate) rates: Rates,
+}
 
 impl Course {
     /// The sums of the busy seconds in a row that end with one, from the shortest on.
@@ -94,11 +99,14 @@ impl FullLinks {
             BTreeMap::from_iter(warnings.all().filter_map(|it| link_of(it)).map(|id| (id, None)));
         for (key, Bounds { upper, doubt }) in second.rows {
             let Key::Link(id) = key else { continue };
-            let Some(line) = find(*id).map(|link| share.of(link.speed) as f64) else { continue };
-            let count = upper.zip(*doubt, u64::saturating_sub);
+            let Some(link) = find(*id) else { continue };
+            let (line, mut count) = (share.of(link.speed) as f64, upper.zip(*doubt, u64::saturating_sub));
+            // The margin goes by the packets that were sampled, however few records have brought them.
+            count.records =
+                self.rates.of(&link).map_or(count.records, |rate| count.packets / u64::from(rate.max(1)));
             let (bits, margin) = bits_and_margin(count, line);
             if count.packets > 0 && bits + margin >= line {
-                let course = self.0.entry(*id).or_default();
+                let course = self.courses.entry(*id).or_default();
                 course.busy.insert(epoch, count);
                 course.judge(epoch, line);
             }
@@ -108,14 +116,14 @@ impl FullLinks {
         for (id, may_be_over) in alerted.into_iter().filter(|_| second.is_settled) {
             let is_known =
                 find(id).is_some_and(|link| is_heard(&link, may_be_over.is_some(), second.missing));
-            let (since, seconds) = &mut self.0.entry(id).or_default().calm;
+            let (since, seconds) = &mut self.courses.entry(id).or_default().calm;
             *seconds += u32::from(is_known && may_be_over != Some(true) && epoch > *since);
         }
     }
 
     /// No window before this one will come any more.
     pub(crate) fn forget_before(&mut self, epoch: Epoch, warnings: &Warnings) {
-        self.0.retain(|id, course| {
+        self.courses.retain(|id, course| {
             course.busy = course.busy.split_off(&(epoch - SPANS[1] as Epoch));
             !course.busy.is_empty() || warnings.of(&Concern::Link(*id)).is_some()
         });
@@ -127,12 +135,12 @@ impl FullLinks {
         let find = |id| finder(id).filter(|_| plan.policy.link_alert.is_some());
         let ends = warnings.all().filter_map(|alert| {
             let id = link_of(alert)?;
-            let is_calm = self.0.get(&id).is_some_and(|it| it.calm.1 >= CALM_SECONDS);
+            let is_calm = self.courses.get(&id).is_some_and(|it| it.calm.1 >= CALM_SECONDS);
             let by =
                 if find(id).is_none() { EndedBy::Unwatched } else { is_calm.then_some(EndedBy::Calm)? };
             Some(WarningNews::Ended(alert.id().clone(), by))
         });
-        let mut found = Vec::from_iter(self.0.iter().filter_map(|(id, course)| {
+        let mut found = Vec::from_iter(self.courses.iter().filter_map(|(id, course)| {
             let (link, (epoch, traffic)) =
                 (find(*id)?, course.full.filter(|_| course.calm.1 < CALM_SECONDS)?);
             let alert = warnings.of(&Concern::Link(*id));

@@ -13,7 +13,9 @@ mod link_watch;
 mod minute_watch;
 mod minutes;
 mod near_limit;
+mod rates;
 pub mod relief;
+mod unsettled;
 mod unusual;
 
 use std::sync::Arc;

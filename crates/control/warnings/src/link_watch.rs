@@ -1,6 +1,6 @@
-//! Reads the links' windows: each once while it is new, and again when it has settled.
+//! Reads the links' windows: each while it is new, and then again until it has settled.
 //!
-//! The first reading is what makes an alert prompt. The second is the only one that sees the flows which a router held back.
+//! The first reading is what makes an alert prompt. Only later ones see the flows which a router held back.
 //! Replicas give only the links that are near their share or have an alert, since nearly all are neither.
 
 use std::time::Duration;
@@ -14,19 +14,26 @@ use floodwall_wire::query::Status;
 
 use crate::Watcher;
 use crate::full_links::{FullLinks, Second, link_of};
+use crate::rates::Rates;
+use crate::unsettled::{Reading, Unsettled};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
 /// A new leader goes back so far, and no cursor falls further behind than windows are kept.
 const BEHIND_SECONDS: [Epoch; 2] = [10, 115];
-/// The most windows that one cursor reads in a round.
-const WINDOWS_A_ROUND: Epoch = 10;
+/// The most windows that are read in a round as they settle, and in their turns.
+const WINDOWS_A_ROUND: [usize; 2] = [10, 3];
+/// With prompt routers, a window settles within this.
+const PROMPT_SECONDS: Epoch = 5;
+const RATES_HOLD_SECONDS: u64 = 3;
 /// A full link is described from so many seconds, which its alert has waited for.
 const DESCRIBED_SECONDS: u16 = 5;
 
+#[derive(Default)]
 struct Cursors {
-    /// The next window to read while it is new, and the next to read when it has settled.
+    /// The next window to read while it is new.
     new: Epoch,
-    settled: Epoch,
+    unsettled: Unsettled,
+    rates_read_in: Epoch,
     links: FullLinks,
 }
 
@@ -46,8 +53,7 @@ pub(crate) async fn run(watcher: &Watcher) {
         } else if let Ok(latest) = watcher.reader.latest_epoch().await {
             // True time can step back.
             cursors.take_if(|it: &mut Cursors| it.new > latest + BEHIND_SECONDS[0]);
-            let first = latest - BEHIND_SECONDS[0];
-            let new = || Cursors { new: first, settled: first, links: FullLinks::default() };
+            let new = || Cursors { new: latest - BEHIND_SECONDS[0], ..Cursors::default() };
             cursors.get_or_insert_with(new).advance(watcher, &plan, latest).await;
         }
         let unwatched = FullLinks::default();
@@ -63,43 +69,50 @@ pub(crate) async fn run(watcher: &Watcher) {
 
 impl Cursors {
     async fn advance(&mut self, watcher: &Watcher, plan: &Plan, latest: Epoch) {
-        self.new = self.new.max(latest - BEHIND_SECONDS[0]);
-        self.settled = self.settled.max(latest - BEHIND_SECONDS[1]);
-        // The latest itself lacks what the routers export a little late.
-        while self.new < latest {
-            _ = self.read(watcher, plan, self.new, false).await;
-            self.new += 1;
+        if latest.abs_diff(self.rates_read_in) >= RATES_HOLD_SECONDS {
+            (self.links.rates, self.rates_read_in) = (Rates::read(&watcher.controller, plan), latest);
         }
-        for epoch in self.settled..latest.min(self.settled + WINDOWS_A_ROUND) {
-            let is_done = match watcher.reader.ask(Period::Window(epoch), &Question::default()).await {
-                Ok(view) => {
-                    view.status != Status::Open && self.read(watcher, plan, epoch, true).await.is_ok()
-                }
-                Err(error) => matches!(error, Error::NotFound(_)),
-            };
-            if !is_done {
+        let (oldest, fresh) = (latest - BEHIND_SECONDS[1], latest - BEHIND_SECONDS[0]);
+        // The latest itself lacks what the routers export a little late.
+        for epoch in self.new.max(oldest)..latest {
+            self.new = epoch + 1;
+            match epoch < fresh {
+                true => self.unsettled.note(epoch, Reading::Open),
+                false => _ = self.read(watcher, plan, epoch).await,
+            }
+        }
+        for _ in 0..WINDOWS_A_ROUND[0] {
+            let Some(epoch) = self.unsettled.oldest_open() else { break };
+            if self.read(watcher, plan, epoch).await != Reading::Settled {
                 break;
             }
-            self.settled += 1;
         }
-        self.links.forget_before(self.settled, &watcher.warnings());
+        for _ in 0..WINDOWS_A_ROUND[1] {
+            let Some(epoch) = self.unsettled.take_turn(latest - PROMPT_SECONDS) else { break };
+            self.read(watcher, plan, epoch).await;
+        }
+        self.links.forget_before(self.unsettled.keep_from(oldest).unwrap_or(latest), &watcher.warnings());
     }
 
-    async fn read(
-        &mut self,
-        watcher: &Watcher,
-        plan: &Plan,
-        epoch: Epoch,
-        is_settled: bool,
-    ) -> Result<(), Error> {
-        let (Some(share), warnings) = (plan.policy.link_alert, watcher.warnings()) else { return Ok(()) };
+    async fn read(&mut self, watcher: &Watcher, plan: &Plan, epoch: Epoch) -> Reading {
+        let (Some(share), warnings) = (plan.policy.link_alert, watcher.warnings()) else {
+            return Reading::Refused;
+        };
         let mut alerted = Vec::from_iter(warnings.all().filter_map(|it| link_of(it)));
         alerted.sort_unstable();
         let scope = Scope::BusyLinks(share.of(1000), alerted);
         let all = Breakdown { by: By::Interface, protocol: None, scope, limit: usize::MAX };
-        let view = watcher.reader.ask(Period::Window(epoch), &Question::rows(all)).await?;
-        let second = Second { epoch, is_settled, missing: &view.missing, rows: &view.answer.rows };
-        self.links.handle_second(&second, plan, &warnings);
-        Ok(())
+        let reading = match watcher.reader.ask(Period::Window(epoch), &Question::rows(all)).await {
+            Ok(view) => {
+                let is_settled = view.status != Status::Open;
+                let second = Second { epoch, is_settled, missing: &view.missing, rows: &view.answer.rows };
+                self.links.handle_second(&second, plan, &warnings);
+                if is_settled { Reading::Settled } else { Reading::Open }
+            }
+            Err(Error::NotFound(_)) => Reading::Settled,
+            Err(_) => Reading::Refused,
+        };
+        self.unsettled.note(epoch, reading);
+        reading
     }
 }

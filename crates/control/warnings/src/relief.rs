@@ -20,6 +20,15 @@ pub struct Relief {
     pub bits: u64,
 }
 
+/// What some rows take off, of those that were `drawn`, which are in order.
+pub fn of(rows: impl Iterator<Item = IpNet>, drawn: &[RowDraw]) -> Relief {
+    let traffic =
+        |row| drawn.binary_search_by_key(&row, |it| it.row).map_or(Volume::ZERO, |at| drawn[at].volume());
+    let mut rows = Vec::from_iter(rows.map(|row| (row, traffic(row))));
+    rows.sort_by_key(|(_, it)| Reverse(bits_on_link(*it)));
+    Relief { bits: rows.iter().map(|(_, it)| bits_on_link(*it)).sum(), rows }
+}
+
 /// Rows that `is_ordered` already cost nothing more, so they come first.
 pub fn pick(mut rows: Vec<RowDraw>, excess_bits: u64, is_ordered: impl Fn(IpNet) -> bool) -> Relief {
     rows.sort_by_cached_key(|it| (!is_ordered(it.row), Reverse(bits_on_link(it.halves[0].0)), it.row));

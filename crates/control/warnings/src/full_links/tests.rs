@@ -113,3 +113,17 @@ fn an_alert_ends_with_its_setting() {
     rig.play(10..20, 120e9);
     assert_eq!(rig.events(), [(EventKind::Start, 5), (EventKind::End, 11)]);
 }
+
+#[test]
+fn a_link_that_one_unsampled_flow_fills_is_sure_after_five_seconds() {
+    let mut rig = Rig::new(1, 10_000_000_000);
+    rig.links.rates.0.insert(ROUTER.into(), Some(1));
+    let upper = Count { records: 1, packets: 940_000, bytes: 940_000 * 1230 };
+    let rows =
+        [(Key::Link(LinkId { router: ROUTER.into(), index: 1 }), Bounds { upper, doubt: Count::ZERO })];
+    for epoch in 0..5 {
+        let second = Second { epoch, is_settled: true, missing: &[], rows: &rows };
+        rig.links.handle_second(&second, &rig.plan, rig.ledger.warnings());
+    }
+    assert_eq!(rig.links.news(&rig.plan, rig.ledger.warnings()).len(), 1);
+}

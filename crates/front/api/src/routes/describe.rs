@@ -37,7 +37,7 @@ pub(super) struct DescribeQuery {
     target: Option<String>,
     /// Only this customer's traffic.
     customer: Option<String>,
-    /// In place of those, what goes to customers by this link, by its key or its name.
+    /// In place of those, what enters by this link, by its key or its name.
     link: Option<String>,
     /// `now`, which is the last ten seconds and the default, or `10m`.
     #[param(inline)]
@@ -53,7 +53,7 @@ pub struct Portrait {
     /// Its `described` is null if no sample of the traffic was kept.
     #[serde(flatten)]
     pub makeup: Makeup,
-    /// False if a router or a collector was missing.
+    /// False if a router or a collector was missing, or a flow cache holds back some of those seconds.
     pub complete: bool,
 }
 

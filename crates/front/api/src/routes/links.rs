@@ -1,13 +1,13 @@
 //! The links that the plan declares, and an admin's order that relieves one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 
 use axum::body::Bytes;
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use floodwall_controller::Actor;
-use floodwall_model::{Class, Link, LinkId, Plan, Privilege, Protocol, Selector, Volume, bits_on_link};
+use floodwall_model::{Action, Class, Link, LinkId, Plan, Privilege, Protocol, Volume, bits_on_link};
 use floodwall_rules::{Block, Command, Measure, Refusal, policy};
 use floodwall_sketch::{By, Question, Scope};
 use floodwall_warnings::relief;
@@ -163,56 +163,100 @@ pub(super) async fn relieve(
     let new = NewRule { matches, protocols, signatures, drop: true, ..NewRule::default() };
     let measures = new.measures(Privilege::Admin)?;
     let (by, comment) = rules::remarks(&actor, by, comment)?;
-    let mut relief = choose(&api, &link, &measures).await?;
+    let is_limit = |it: &Measure| it.as_match(Action::Drop).is_some_and(|it| it.action != Action::Drop);
+    if measures.iter().any(is_limit) {
+        return Err(Error::Invalid(
+            "an order for a link drops what it matches, so it takes no rate limit".into(),
+        ));
+    }
+    // The rows are changes of their own, with keys by their places. So the first one's says whether the order has been made.
+    let key_at = |place: usize| actor.key.map(|key| xxh3_64_with_seed(&place.to_le_bytes(), key));
+    api.controller.read(|_, _| ()).await?;
+    let is_repeat = !dry_run && key_at(0).is_some_and(|key| api.controller.has_answered(key));
+    let mut relief = choose(&api, &link, &measures, is_repeat).await?;
+    if dry_run || is_repeat {
+        return Ok(Json(relief));
+    }
     let comment = if comment.is_empty() { format!("for the link {}", relief.link.label) } else { comment };
-    let order = async |row: &mut Relieved| {
+    let order = async |(place, row): (usize, &mut Relieved)| {
         let (lasts_seconds, target) = (expires_in_s.map(NonZeroU32::get), row.target);
-        let (measures, by, comment) = (measures.clone(), by.clone(), comment.clone());
-        // Each row is a change of its own, which a repeated request must not make twice.
-        let key = actor.key.map(|key| xxh3_64_with_seed(target.to_string().as_bytes(), key));
-        let deed = rules::deed(&Actor { key, ..actor.clone() }, "block", String::new(), &by, &comment);
+        let (measures, by, comment) = (for_row(&measures, target).collect(), by.clone(), comment.clone());
+        let deed = rules::deed(
+            &Actor { key: key_at(place), ..actor.clone() },
+            "block",
+            String::new(),
+            &by,
+            &comment,
+        );
         let communities = Default::default();
         let block = Block { target, measures, lasts_seconds, revision: None, by, comment, communities };
         match rules::command(&api, deed, Command::Block(block)).await {
-            Ok(Json(rule)) => row.rule = Some(rule),
+            Ok(Json(rule)) if rule.target == target => row.rule = Some(rule),
+            Ok(_) => {
+                row.error = Some("another try of this request has taken another row in its place".into())
+            }
+            Err(error @ Error::Unavailable(_)) if place == 0 => return Err(error),
             Err(error) => row.error = Some(error.to_string()),
         }
+        Ok(())
     };
-    let orders = Vec::from_iter(relief.rows.iter_mut().filter(|_| !dry_run).map(order));
+    let mut orders = Vec::from_iter(relief.rows.iter_mut().enumerate().map(order)).into_iter();
+    if let Some(first) = orders.next() {
+        first.await?;
+    }
     stream::iter(orders).buffer_unordered(ORDERED_AT_ONCE).count().await;
+    let failed = relief.rows.iter().filter(|it| it.rule.is_none()).map(|it| bits_on_link(it.traffic));
+    relief.load_after =
+        relief.load.min(relief.load_after + failed.sum::<u64>() as f64 / relief.link.speed_bps as f64);
     Ok(Json(relief))
 }
 
-async fn choose(api: &Api, name: &str, measures: &[Measure]) -> Result<Relief, Error> {
+/// Those that name no source of the other address family.
+fn for_row(measures: &[Measure], row: IpNet) -> impl Iterator<Item = Measure> {
+    let source = |it: &Measure| it.as_match(Action::Drop)?.selector.src;
+    measures
+        .iter()
+        .copied()
+        .filter(move |it| source(it).is_none_or(|src| src.addr().is_ipv4() == row.addr().is_ipv4()))
+}
+
+/// For an order that `is_made` already, it gives the rows that have it.
+async fn choose(api: &Api, name: &str, measures: &[Measure], is_made: bool) -> Result<Relief, Error> {
     let plan = api.plan()?;
     let link = named(name, &plan)?;
     let unset = || Error::Refused("set link_alert under [limits], which is the share to get under".into());
     let share = plan.policy.link_alert.ok_or_else(unset)?;
-    let selectors = Vec::<Selector>::from_iter(measures.iter().filter_map(|it| match it {
-        Measure::Match { selector, .. } => Some(*selector),
-        Measure::Step { .. } => None,
-    }));
+    let selectors =
+        Vec::from_iter(measures.iter().filter_map(|it| Some(it.as_match(Action::Drop)?.selector)));
     if selectors.is_empty() {
         return Err(Error::Refused(Refusal::MatchesNothing.to_string()));
     }
-    let draw = api.attacks.portraits.draw(&plan, Draw::of_link(&link, selectors.clone(), SECONDS.1));
+    let draw = api.attacks.portraits.draw(&plan, Draw::of_link(&link, selectors, SECONDS.1));
     let (bits, drawing) = tokio::join!(present_bits(api, link.id), draw);
     let (bits, mut rows) = (bits?, drawing?.rows);
-    let is_of_family = |row: IpNet| {
-        selectors.iter().all(|it| it.src.is_none_or(|src| src.addr().is_ipv4() == row.addr().is_ipv4()))
-    };
-    rows.retain(|it| is_of_family(it.row) && policy::permit(&plan, it.row).is_ok());
+    rows.retain(|it| for_row(measures, it.row).next().is_some() && policy::permit(&plan, it.row).is_ok());
 
-    api.controller.read(|_, _| ()).await?;
     let in_force: Vec<_> = api.controller.peek(|ledger| ledger.rules().cloned().collect());
     let has_orders = |rule: &floodwall_rules::Rule| {
-        measures.iter().all(|new| rule.orders.iter().any(|it| it.measure == *new))
+        let mut own = for_row(measures, rule.target()).peekable();
+        own.peek().is_some() && own.all(|new| rule.orders.iter().any(|it| it.measure == new))
     };
-    let ordered = BTreeSet::from_iter(in_force.iter().filter(|it| has_orders(it)).map(|it| it.target()));
+    let ordered =
+        BTreeMap::from_iter(in_force.iter().filter(|it| has_orders(it)).map(|it| (it.target(), it)));
     let excess = bits.saturating_sub(share.of(link.speed));
-    let picked = relief::pick(rows, excess, |row| ordered.contains(&row));
+    let picked = if is_made {
+        relief::of(
+            ordered
+                .keys()
+                .copied()
+                .filter(|it| plan.customers.row_around(*it).is_some_and(|row| row.prefix == *it)),
+            &rows,
+        )
+    } else {
+        relief::pick(rows, excess, |row| ordered.contains_key(&row))
+    };
     let [load, load_after] = [bits, bits.saturating_sub(picked.bits)].map(|it| it as f64 / link.speed as f64);
-    if picked.bits < excess {
+    if picked.bits < excess && !is_made {
         let [now, after] = [load, load_after].map(|it| 100.0 * it);
         return Err(Error::Refused(format!(
             "the link is at {now:.0}%, and these matches on every row would leave it at about {after:.0}%, which is not under {share}"
@@ -228,7 +272,8 @@ async fn choose(api: &Api, name: &str, measures: &[Measure]) -> Result<Relief, E
     }
     let rows = picked.rows.into_iter().map(|(target, traffic)| {
         let customer = plan.customers.row_around(target).map(|row| row.customer.clone()).unwrap_or_default();
-        Relieved { target, customer, traffic, rule: None, error: None }
+        let rule = ordered.get(&target).filter(|_| is_made).map(|it| Rule::recorded(it));
+        Relieved { target, customer, traffic, rule, error: None }
     });
     Ok(Relief { link: link.into(), link_alert: share.fraction(), load, load_after, rows: rows.collect() })
 }

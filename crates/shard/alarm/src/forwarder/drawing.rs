@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use floodwall_fingerprint::thin;
-use floodwall_model::{Customers, Portion, Time, Volume, touching};
+use floodwall_model::{Customers, Plan, Portion, Time, Volume, touching};
 use floodwall_wire::alarm::{PERIOD_MS, SLICE_MS, Sampled};
 use floodwall_wire::draw::{Draw, Drawn, RowDraw, Specimen};
 use floodwall_wire::dual::Source;
@@ -14,6 +14,7 @@ use floodwall_wire::dual::Source;
 use super::Forwarder;
 use super::address::Address;
 use super::chains::Groups;
+use super::links::{self, LinkSpecimens};
 use super::specimens::{KEPT, Kept, Specimens};
 use crate::slice_of;
 
@@ -39,8 +40,7 @@ impl Sifter<'_> {
     fn offer(&mut self, portion: Portion, host: IpAddr, source: Source) {
         let Draw { networks, customer, link, .. } = self.draw;
         let owner = || self.customers.owner(host).map(|row| &self.customers.row(row).customer);
-        if self.random.f32() >= self.share
-            || link.as_ref().is_some_and(|(_, index)| portion.shape.headers().interface != Some(*index))
+        if link.as_ref().is_some_and(|(_, index)| portion.shape.headers().interface != Some(*index))
             || (!networks.is_empty() && touching(networks, host.into()).is_empty())
             || (customer.is_some() && owner() != customer.as_ref())
         {
@@ -53,7 +53,11 @@ impl Sifter<'_> {
         if link.as_ref().is_some_and(|(addresses, _)| exporter.is_none_or(|it| !addresses.contains(&it))) {
             return;
         }
-        self.held.push(Specimen { portion, host, exporter });
+        self.hold(Specimen { portion, host, exporter });
+    }
+
+    fn hold(&mut self, specimen: Specimen) {
+        self.held.extend((self.random.f32() < self.share).then_some(specimen));
         if self.held.len() == MOST_HELD {
             self.held.retain(|_| self.random.bool());
             self.share /= 2.0;
@@ -74,6 +78,22 @@ impl Sifter<'_> {
         kept.read(&groups, times, |_| true, offer)
     }
 
+    /// An order's question leaves out what no rule would drop.
+    fn offer_link(&mut self, kept: &LinkSpecimens, plan: &Plan, times: (Time, i64)) -> usize {
+        let Some(link) = &self.draw.link else { return 0 };
+        let is_for_order = self.draw.by_row.as_ref().is_some_and(|it| !it.is_empty());
+        kept.read(link, times, |it, exporter, part| {
+            let is_spared = || it.is_trusted || !plan.policy.never_block.touching(it.host.into()).is_empty();
+            if !(is_for_order && is_spared()) {
+                self.hold(Specimen {
+                    portion: it.portion.times(part),
+                    host: it.host,
+                    exporter: Some(exporter),
+                });
+            }
+        })
+    }
+
     fn finish(mut self, heard_ms: i64) -> Drawn {
         let (mut specimens, per_second) = (self.held, 1000.0 / heard_ms.max(1) as f32);
         specimens
@@ -87,9 +107,14 @@ impl Sifter<'_> {
             specimens.iter().filter(is_hit)
         });
         let rows = RowDraw::sums(rows.filter_map(|it| {
-            let ([packets, bytes], mut halves) =
-                (it.portion.amounts.map(|it| it.round() as u64), [(Volume::ZERO, 0); 2]);
-            halves[usize::from(self.random.bool())] = (Volume { packets, bytes }, 1);
+            // A record of several sampled packets has some in each half.
+            let (samples, first) = (it.portion.samples.max(1), u8::from(self.random.bool()));
+            let halves = [first, 1 - first].map(|odd| {
+                let own = samples / 2 + samples % 2 * odd;
+                let [packets, bytes] =
+                    it.portion.amounts.map(|it| (it * f32::from(own) / f32::from(samples)).round() as u64);
+                (Volume { packets, bytes }, own.into())
+            });
             Some(RowDraw { row: self.customers.row_around(it.host.into())?.prefix, halves })
         }));
         thin(&mut specimens, self.draw.most.into(), |it| &mut it.portion);
@@ -113,9 +138,10 @@ impl Forwarder {
         if draw.link.as_ref().is_some_and(|(addresses, _)| !hears(addresses)) {
             return Some((Drawn::default(), 0));
         }
+        let plan = self.plans.version(draw.plan)?;
         let mut sifter = Sifter {
             draw,
-            customers: &self.plans.version(draw.plan)?.customers,
+            customers: &plan.customers,
             sources: &sources,
             held: Vec::new(),
             share: 1.0,
@@ -127,6 +153,9 @@ impl Forwarder {
         let (heard_ms, read) = if draw.since.is_none() && asked_ms.min(known * PERIOD_MS) > KEPT * SLICE_MS {
             let offer = |Sampled { portion, host, source, .. }| sifter.offer(portion, host, source);
             (known * PERIOD_MS, entries.map(offer).count())
+        } else if draw.link.is_some() {
+            let reach_ms = asked_ms.min(self.running.as_millis() as i64).clamp(SLICE_MS, links::KEPT_MS);
+            (reach_ms, sifter.offer_link(&self.links, plan, (now, reach_ms)))
         } else {
             let reach = (asked_ms.min(self.running.as_millis() as i64) / SLICE_MS).clamp(1, KEPT);
             let times = (slice_of(now), reach);

@@ -14,6 +14,8 @@ const LEAST_WEIGHT: [f32; 2] = [1.0, 5.0];
 /// Between those, it is that of so many packets: in most rows, and in the row of one address, which is likely to be busy.
 /// For a limit in bits, packets are taken to have a thousand bytes.
 const PACKETS_PER_SIGN: [f32; 2] = [8000.0, 2000.0];
+/// A row with no limits is drawn from as if its hosts had this one, so that its traffic can be described.
+const DRAWN_AS_IF: Limit = Limit { pps: 2_000_000, bps: 20_000_000_000 };
 
 /// The chance of a sign that a packet gives, and that a byte does. A chance over one is a heavier sign. Each is the upper
 /// half of a float, rounded up, so that a row's route takes a quarter of a cache line.
@@ -171,6 +173,11 @@ impl Weighing {
         let (address, length) = (row.prefix.addr(), row.prefix.prefix_len());
         let is_host = length == row.prefix.max_prefix_len();
         let limits = Level::ALL.map(|level| row.limit(row.target(level, address)));
+        if limits == [Limit::NONE; 3] && row.limits.by_class.is_empty() {
+            // Its signs weigh nothing, so it has only specimens.
+            let chances = Chances([Chance::new(DRAWN_AS_IF, 1).packed(), 0, 0]);
+            return (Self { least_weights: [0; 3], by_class: Box::default() }, chances);
+        }
         let tightest = [limits[0].tighter(row.limits.tightest_for_host()), limits[1], limits[2]];
         let least_weights = tightest.map(|Limit { pps, bps }| {
             let packets = PACKETS_PER_SIGN[usize::from(is_host)];

@@ -55,3 +55,13 @@ fn a_draw_of_fewer_seconds_holds_nothing_from_before_them() {
         assert_near(&drawn, &[(earlier, 0.0), (Class::Tcp, 2000.0)]);
     }
 }
+
+#[test]
+fn a_row_with_no_limits_is_drawn_from_too() {
+    let unlimited =
+        floodwall_model::Row { limits: floodwall_model::Limits::NONE, ..row("10.1.0.0/16", [1; 3]) };
+    let mut shard = Shard::with_collectors(vec![unlimited], 1);
+    shard.send(&hosts("10.1.1.0/28"), Class::Ntp, 4000, 0..11_000);
+    shard.play_until(11_000);
+    assert_near(&draw(&shard, Draw { seconds: 10, ..Draw::default() }, 11_000), &[(Class::Ntp, 4000.0)]);
+}
