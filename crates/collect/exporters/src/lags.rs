@@ -100,6 +100,11 @@ impl Lags {
         self.at_least(self.calm.get().max(self.present.get()), router)
     }
 
+    /// The same, whatever its stamps have said in a disturbance.
+    pub(crate) fn undisturbed(&self, router: &Router) -> Ms {
+        self.at_least(self.held.get(), router)
+    }
+
     /// The longest declared or recently seen. A flow that runs into the active timeout is then exported as late
     /// as the others are, although no such flow may have come yet.
     pub(crate) fn longest(&self, router: &Router) -> Ms {

@@ -106,6 +106,11 @@ impl Steps {
         self.paused > 0 && now - self.pause.to < ABSORBED
     }
 
+    /// Whether a step has spoiled the present window, and the datagrams have long had no pause whose backlog could be arriving.
+    pub(super) fn is_only_fault(&self, now: Ms) -> bool {
+        now <= self.stepped_until && now - self.pause.to >= ABSORBED
+    }
+
     /// A datagram has come on time, so no earlier pause explains a later lateness.
     #[inline]
     pub(super) fn note_on_time(&mut self) {

@@ -91,7 +91,7 @@ impl Arrears {
     }
 
     /// Takes each sample of the last datagram, while some are [`misplaced`](Self::misplaced).
-    pub(crate) fn is_backlog(&mut self, dst: IpAddr) -> bool {
+    pub(super) fn is_backlog(&mut self, dst: IpAddr) -> bool {
         self.debt.as_mut().is_some_and(|debt| debt.most > 0.0 && debt.is_backlog(group_of(dst)))
     }
 }

@@ -336,6 +336,11 @@ impl Stall {
         self.unsettle(sent);
     }
 
+    /// Whether it has sent all that its silences held back.
+    pub(super) fn has_drained(&self) -> bool {
+        self.backlog.has_shown() && self.is_made_up()
+    }
+
     fn is_made_up(&self) -> bool {
         self.owed() <= STEADY
     }

@@ -19,6 +19,9 @@ use crate::span::{LONG_AGO, Ms, SECOND, Span};
 /// An `f32` adds up fewer packets than this to the same sum in any order.
 const EXACTLY_COUNTED: u64 = 1 << f32::MANTISSA_DIGITS;
 
+/// Twice a limit for two seconds is proved with this much slack.
+const LONGEST_BORNE: Ms = 1_300;
+
 pub(super) struct Placing<'a> {
     pub(super) datagram: &'a Datagram,
     pub(super) placer: &'a Placer,
@@ -26,6 +29,8 @@ pub(super) struct Placing<'a> {
     pub(super) rate_change: Option<Change>,
     /// How old the traffic in a datagram can be.
     pub(super) lag: Ms,
+    /// The same, if its records are to be placed by their arrival.
+    pub(super) by_arrival: Option<Ms>,
     pub(super) marks: &'a mut Marks,
     pub(super) steps: &'a mut Marks,
     pub(super) slacks: &'a mut Slacks,
@@ -109,7 +114,15 @@ impl Placing<'_> {
             };
             counted += count;
             let usual = placer.place_usual(record.times).filter(|_| is_usual && record.lacks.is_none());
-            if let Some(span) = usual.map(|span| self.slews.undo(span)) {
+            let is_young = |lag: &Ms| *lag <= LONGEST_BORNE && placer.has_lasted_at_most(record.times, *lag);
+            if let Some(lag) =
+                self.by_arrival.filter(|lag| is_usual && record.lacks.is_none() && is_young(lag))
+            {
+                let (span, mut place) = (Span::at(placer.arrived), place(Span::at(placer.arrived)));
+                self.add_lag(&mut place, lag, packets(records), doubt);
+                extent.late += count * u64::from(cx.outlet.add(&datagram.records, records, place));
+                extent.add(span);
+            } else if let Some(span) = usual.map(|span| self.slews.undo(span)) {
                 let mut place = place(span);
                 self.add_doubt(&mut place, span, packets(records), doubt);
                 extent.late += count * u64::from(cx.outlet.add(&datagram.records, records, place));
@@ -180,6 +193,15 @@ impl Placing<'_> {
         extent.latest_end = ends.to;
         cx.counters.records += records.len() as u64;
         true
+    }
+
+    /// Gives flows that are placed at their arrival the slack of their router's `lag`. What a second fault could do is caution.
+    #[cold]
+    fn add_lag(&mut self, place: &mut Place, lag: Ms, packets: f32, doubt: Doubt) {
+        let arrived = self.placer.arrived;
+        let [_, caution] = self.slacks.slack(Span::at(arrived), packets, Doubt { least: 0, ..doubt });
+        place.slack =
+            Slack { early_ms: (lag - GRAIN).max(0) as u16, ..Slack::NONE }.with_caution([0, caution]);
     }
 
     /// Adds the slack that a step back may call for.

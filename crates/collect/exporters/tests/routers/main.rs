@@ -25,6 +25,7 @@ mod pieces;
 mod piles;
 mod polls;
 mod probes;
+mod pulses;
 mod rare;
 mod rates;
 mod rationed;

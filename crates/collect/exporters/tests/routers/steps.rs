@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use floodwall_flow::Format;
 
 use crate::detector::{blocked_at, crossed_at, evidence};
+use crate::mix::Dice;
+use crate::mixes::for_each_seed;
 use crate::rig::{Rig, Router, START};
 use crate::wire::{Head, Item, encode};
 
@@ -368,4 +370,27 @@ fn blocked_by(sent: Vec<(i64, Vec<u8>)>) -> Option<i64> {
 fn three_quarters_is_not_blocked_if_a_step_back_puts_off_a_scan_that_sorts_its_flows() {
     let sent = each_second(|now| now + if now < 13_000 { 1_000 } else { 0 }, |_| 0, |_| 1);
     assert_eq!(blocked_by(sent), None);
+}
+
+/// A router that sends at once has one step of its clock, in or shortly before twice a limit for two seconds.
+pub(crate) fn check_step_in_a_flood(dice: &mut Dice) -> Result<(), String> {
+    let step = dice.pick(&[-1, 1]) * dice.pick(&[300, 600, 1_000, 1_500, 3_000, 37_000]);
+    let (from, others) = (dice.roll(14_000..15_000), dice.pick(&[0, 1, 1]));
+    let at = from + if dice.roll(0..3) == 0 { dice.roll(-3_000..2_000) } else { dice.roll(0..600) };
+    let mut rig = Rig::with(dice.format.unwrap_or(Format::Ipfix), |it| it.others = others);
+    for now in rig.now..from + 6_000 {
+        let router = rig.router();
+        router.per_second = Some(if (from..from + 2_100).contains(&now) { 210 } else { 20 });
+        router.wall += if now == at { step } else { 0 };
+        rig.run_to(now + 1);
+    }
+    match blocked_at(evidence(&rig), 100.0) {
+        Some(at) if at <= from + 3_000 => Ok(()),
+        blocked => Err(format!("blocked at {blocked:?}: {step} at {at}, from {from}, beside {others}")),
+    }
+}
+
+#[test]
+fn one_step_hides_no_flood_of_two_seconds() {
+    for_each_seed(0..200, check_step_in_a_flood);
 }
