@@ -56,6 +56,7 @@ pub enum Reason {
     /// whether another collector has a copy.
     IdleSequenceGap,
     Overload,
+    BothWays,
 }
 
 impl Reason {
@@ -106,8 +107,11 @@ impl Reason {
             Self::AgentDrops => "the sFlow agent dropped samples",
             Self::SocketDrop => "socket drop",
             Self::Overload => "short of processor time",
+            Self::BothWays => {
+                "it samples packets both as they enter and as they leave, so some may count twice"
+            }
             Self::TooManyExporters => "too many exporters",
-            Self::HandedOver => "handed over between two collectors",
+            Self::HandedOver => "handed over between two collectors, or its records overlap another export's",
             Self::BeforeUpgrade => "reported by its collector before an upgrade",
             Self::TimeStep => "true time stepped",
             Self::TimeDoubt => {

@@ -6,6 +6,8 @@
 //!
 //! A source is known to sample an interface if it is that interface. Failing that, a bundle is the one interface that all
 //! samples of its member name. That is weaker, so it counts only if both sources show it.
+//!
+//! Where all traffic runs between two bundles, nothing shows whose member a source is. Its samples then count, in partial windows.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -32,23 +34,31 @@ enum Proof {
     Inferred,
 }
 
+/// The interfaces that all of a source's samples have named, first the one that its first sample came in by.
+struct Common {
+    interfaces: Interfaces,
+    has_both_ways: bool,
+    seen_at: Ms,
+}
+
 #[derive(Default)]
 pub(crate) struct Sides {
     /// When each interface was last sampled, as an input or not.
     sampled: HashMap<(Agent, u32, bool, Proof), Ms, FixedState>,
-    /// The interfaces that all of a source's samples have named, and when it last took one.
-    common: HashMap<(Agent, u64), (Interfaces, Ms), FixedState>,
+    common: HashMap<(Agent, u64), Common, FixedState>,
+    /// For two interfaces, the first source to have had both ways between them and nothing else, and when it last did.
+    two_ways: HashMap<(Agent, [u32; 2]), (u64, Ms), FixedState>,
     /// The agent and the moment of the last datagram, and the side that they named last.
     noted: ((Agent, Ms), Option<(u32, bool)>),
 }
 
 impl Sides {
-    /// Gives its direction to each sample that shows it by way of the others.
+    /// Gives its direction to each sample that shows it by way of the others. Returns whether any may be of a packet that counts twice.
     #[inline]
-    pub(crate) fn correct(&mut self, datagram: &mut Datagram, now: Ms) {
+    pub(crate) fn correct(&mut self, datagram: &mut Datagram, now: Ms) -> bool {
         let (Datagram { header, sample_sources, records, .. }, mut any_unknown) = (datagram, false);
         if sample_sources.is_empty() {
-            return;
+            return false;
         }
         let agent = header.stream.agent;
         if self.noted.0 != (agent, now) {
@@ -71,13 +81,28 @@ impl Sides {
             }
         }
         self.noted.1 = last;
+        let mut may_count_twice = false;
         if any_unknown {
             for (source, record) in
                 sources().zip(records).filter(|(_, it)| it.direction == Direction::Unknown)
             {
                 record.direction = self.direction((agent, source.id), record, now);
+                may_count_twice |= self.shares_both_ways((agent, source.id), now);
             }
         }
+        may_count_twice
+    }
+
+    /// Whether a source has had only both ways between two interfaces, and so has another.
+    fn shares_both_ways(&mut self, source @ (agent, id): (Agent, u64), now: Ms) -> bool {
+        let Some(&Common { interfaces: [Some(one), Some(other)], has_both_ways: true, .. }) =
+            self.common.get(&source)
+        else {
+            return false;
+        };
+        let (first, at) = self.two_ways.entry((agent, [one.min(other), one.max(other)])).or_insert((id, now));
+        *at = if *first == id { now } else { *at };
+        *first != id
     }
 
     fn note(&mut self, side: (Agent, u32, bool, Proof), now: Ms) {
@@ -114,13 +139,16 @@ impl Sides {
         if named.contains(&0) || (self.common.len() >= MOST && !self.common.contains_key(&source)) {
             return None;
         }
-        let (common, seen_at) = self.common.entry(source).or_insert((named.map(Some), now));
-        (*common, *seen_at) = (common.map(|it| it.filter(|it| named.contains(it))), now);
-        common[0].xor(common[1])
+        let new = Common { interfaces: named.map(Some), has_both_ways: false, seen_at: now };
+        let Common { interfaces, has_both_ways, seen_at } = self.common.entry(source).or_insert(new);
+        (*interfaces, *seen_at) = (interfaces.map(|it| it.filter(|it| named.contains(it))), now);
+        *has_both_ways |= interfaces[0] != Some(record.input);
+        interfaces[0].xor(interfaces[1])
     }
 
     pub(crate) fn tidy(&mut self, now: Ms) {
         self.sampled.retain(|_, at| now - *at < MEMORY);
-        self.common.retain(|_, (_, at)| now - *at < MEMORY);
+        self.common.retain(|_, it| now - it.seen_at < MEMORY);
+        self.two_ways.retain(|_, (_, at)| now - *at < MEMORY);
     }
 }

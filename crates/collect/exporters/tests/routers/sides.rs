@@ -15,6 +15,12 @@ fn times_counted(paths: &[Path], count_egress: bool) -> Vec<usize> {
 
 /// The same, when the switch had the paths `before` until a good second earlier.
 fn times_counted_after(before: &[Path], paths: &[Path], count_egress: bool) -> Vec<usize> {
+    let mut rig = play(before, paths, count_egress);
+    let counted = &rig.run_to(4_000).counted;
+    (0..paths.len()).map(|path| counted.iter().filter(|it| it.number == 200_000 + path).count()).collect()
+}
+
+fn play(before: &[Path], paths: &[Path], count_egress: bool) -> Rig {
     let (mut rig, router, mut numbers) = (Rig::new([]), Router::new(Format::Sflow), [0; 2]);
     rig.configure_at(router.source, |it| it.count_egress = count_egress);
     for now in (500..3_000).step_by(10) {
@@ -29,8 +35,7 @@ fn times_counted_after(before: &[Path], paths: &[Path], count_egress: bool) -> V
             }
         }
     }
-    let counted = &rig.run_to(4_000).counted;
-    (0..paths.len()).map(|path| counted.iter().filter(|it| it.number == 200_000 + path).count()).collect()
+    rig
 }
 
 #[test]
@@ -67,4 +72,14 @@ fn members_count_within_a_second_of_taking_over_from_their_bundle() {
     let members: &[Path] = &[(100, 200, &[1]), (100, 300, &[1])];
     assert_eq!(times_counted_after(&[(100, 200, &[100])], members, false), [1, 1]);
     assert_eq!(times_counted(&[(1, 901, &[1, 12]), (1, 902, &[1, 12])], false), [1, 1]);
+}
+
+#[test]
+fn windows_are_partial_where_members_sample_both_ways_between_two_bundles() {
+    let both_ways: &[Path] = &[(100, 200, &[1, 11]), (200, 100, &[11, 1])];
+    let inward: &[Path] = &[(100, 200, &[1]), (200, 100, &[11])];
+    let one_trunk: &[Path] = &[(901, 902, &[1]), (902, 901, &[1])];
+    let is_doubted =
+        |paths| play(paths, paths, false).run_to(9_000).reasons(2).concat().contains("count twice");
+    assert_eq!([both_ways, inward, one_trunk].map(is_doubted), [true, false, false]);
 }
