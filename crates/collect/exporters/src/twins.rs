@@ -30,7 +30,9 @@ impl Counter {
         let is_reused = ahead(header.sequence, self.first) >= 0 && ahead(header.sequence, self.next) < 0;
         let is_out_of_turn =
             |own: &Reading| ahead(header.sequence, own.sequence) < 0 && later(header, own) > 0;
-        (is_reused && later(header, &self.last) >= -SECOND)
+        // Another router may have booted later, but a datagram that comes again has an earlier time of day too.
+        let by_day = header.unix_ms.zip(self.last.unix_ms).map(|(own, last)| own - last);
+        (is_reused && by_day.max(Some(later(header, &self.last))) >= Some(-SECOND))
             || [self.last, self.before].iter().any(is_out_of_turn)
     }
 }

@@ -63,6 +63,23 @@ fn routers_behind_one_socket_are_told_apart_by_their_sequences_or_their_uptimes(
 }
 
 #[test]
+fn routers_that_were_started_together_behind_one_socket_are_told_apart() {
+    for (format, later, period) in [Format::NetflowV5, Format::NetflowV9]
+        .into_iter()
+        .flat_map(|it| [(it, 2_000, 20), (it, 2_000, 500), (it, 2_900, 500)])
+    {
+        let (mut first, mut second) = (Router::new(format), neighbour(format, 4000, 1000));
+        (first.period, second.period, second.uptime) = (period, period, first.uptime - later);
+        let mut rig = Rig::new([first, second]);
+        rig.run_to(40_000).assert_complete(25..35);
+        assert!(
+            rig.counted.iter().all(|it| it.is_evidence || it.at < 20_000),
+            "{format:?}, {later}, {period}"
+        );
+    }
+}
+
+#[test]
 fn two_sequences_that_lie_close_are_told_apart_within_seconds() {
     let mut rig = Rig::new([Router::new(Format::Ipfix), neighbour(Format::Ipfix, 4000, 5_000)]);
     rig.run_to(30_000).assert_sound();
