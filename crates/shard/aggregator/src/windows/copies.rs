@@ -104,6 +104,10 @@ impl Windows {
         let is_better = match own.status {
             Status::Complete if !is_revision => copy.complete && is_outvoted,
             Status::Complete => copy.complete && own.total != theirs.total && own.total.within(theirs.total),
+            // This replica has changed copies in it. To second a sibling's could join two copies with no partial window between.
+            _ if copy.complete && !has_restarted && own.backing == Backing::Unknown && is_doubted(own) => {
+                false
+            }
             _ if copy.complete || has_restarted => true,
             // A window that has been copied takes no more parcels, so one that has all of the copy's counts takes only its closes.
             _ if lacks_nothing_of(own, &theirs) => {
@@ -134,6 +138,10 @@ impl Windows {
         }
         is_better
     }
+}
+
+fn is_doubted(window: &Window) -> bool {
+    window.contributions.values().any(|it| !it.doubted.is_empty())
 }
 
 fn lacks_nothing_of(copy: &Window, own: &Window) -> bool {
