@@ -71,6 +71,7 @@ pub fn sample(dst: IpAddr) -> Sample {
         shape: floodwall_model::Shape::UNKNOWN,
         protocol_unknown: false,
         is_rest: false,
+        print: Default::default(),
         start: START,
         end: START,
         slack: Default::default(),

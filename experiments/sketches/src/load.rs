@@ -121,6 +121,7 @@ impl Load {
             treatment: floodwall_sketch::Treatment::Evidence,
             protocol_unknown: false,
             is_rest: false,
+            print: Default::default(),
             start: end,
             end,
             packets: 1,

@@ -104,6 +104,8 @@ pub struct Clues {
     pub records: SmallVec<[u64; 2]>,
     /// Of a record with no times, together with those before it and its datagram's number. It comes with that header's clock.
     pub numbered: Option<(u64, u32)>,
+    /// Of a whole datagram with its header, from a source that has too few senders for a series.
+    pub datagram: Option<u64>,
     pub run: Option<Run>,
     /// Of many records in a row from several senders, less their times. Chance does not repeat these.
     #[serde(with = "stamped")]

@@ -101,6 +101,7 @@ mod tests {
                     treatment: Treatment::Evidence,
                     protocol_unknown: false,
                     is_rest: false,
+                    print: Default::default(),
                     start: now,
                     end: now,
                     slack: Slack::NONE,

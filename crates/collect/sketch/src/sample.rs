@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use floodwall_model::{Class, Count, Shape, Slack, Time};
+use floodwall_model::{Class, Count, Print, Shape, Slack, Time};
 
 /// What a sample may do beside being counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +36,7 @@ pub struct Sample {
     /// As exported, before scaling.
     pub bytes: u64,
     pub rate: u32,
+    pub print: Print,
 }
 
 impl Sample {

@@ -82,6 +82,7 @@ fn flood(forwarder: &mut Forwarder, collector: u16, now: Time, random: &mut fast
                 shape: headers.into(),
                 protocol_unknown: false,
                 is_rest: false,
+                print: Default::default(),
                 slack: Slack::NONE,
                 start: now,
                 end: now,

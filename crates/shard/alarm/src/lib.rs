@@ -61,7 +61,7 @@ const THIN_SLICES: i64 = 7;
 
 /// More traffic of any time may yet come. So a collector keeps its records, and a replica its signs, up to the horizon
 /// while they fit in this many bytes. That is four million IPv4 records.
-const KEPT_BYTES: usize = 48 << 20;
+const KEPT_BYTES: usize = 64 << 20;
 /// They can be counted on for this many seconds.
 const LEAST_KEPT: u8 = 11;
 

@@ -198,6 +198,7 @@ mod tests {
             shape: floodwall_model::Shape::UNKNOWN,
             protocol_unknown: false,
             is_rest: false,
+            print: Default::default(),
             slack: Slack::NONE,
             start: Time(0),
             end: Time(0),

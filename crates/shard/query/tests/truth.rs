@@ -151,6 +151,7 @@ fn cluster(rng: &mut StdRng) -> (Shards, Vec<Truth>) {
                 shape: floodwall_model::Shape::UNKNOWN,
                 protocol_unknown: false,
                 is_rest: false,
+                print: Default::default(),
                 slack: Slack::NONE,
                 start: at,
                 end: at,

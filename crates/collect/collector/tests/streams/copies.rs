@@ -100,7 +100,9 @@ async fn routers_in_one_flood_add_up_though_they_report_the_same_records() {
         for (among, seed) in [(1, 0), (4, 0), (12, 1), (300, 1)] {
             let first = Export { senders: Senders::Among(among), ..Export::new(format, 0..END) };
             let from = ([127, 0, 0, 10], 4000).into();
-            assert_adds_up([first.clone(), Export { collector: 1, from, agent: 10, seed, ..first }]).await;
+            let second =
+                Export { collector: 1, from, agent: 10, first_number: 9_000_000, seed, ..first.clone() };
+            assert_adds_up([first, second]).await;
         }
     }
 }

@@ -101,7 +101,7 @@ async fn declaring_copies_and_taking_that_back_counts_nothing_twice() {
 async fn a_declaration_that_the_records_belie_is_reported_and_copies_that_differ_leave_windows_partial() {
     let first = Export::new(Ipfix, 0..END);
     for (seed, kind, window, ground) in
-        [(1, Copies, (false, 10), "copies_differ"), (0, Parts, (true, 20), "parts_match")]
+        [(1, Copies, (false, 10), "copies_differ"), (0, Parts, (false, 20), "parts_match")]
     {
         let mut rig = Rig::declared(&[first.clone(), Export { seed, ..first.elsewhere() }], 30, kind).await;
         rig.run_until(END).await;

@@ -30,6 +30,7 @@ pub(crate) fn sample(dst: IpAddr, start: Time, end: Time, packets: u64, bytes: u
         shape: floodwall_model::Shape::UNKNOWN,
         protocol_unknown: false,
         is_rest: false,
+        print: Default::default(),
         slack: Slack::NONE,
         start,
         end,

@@ -25,6 +25,7 @@ pub(super) struct Trace {
     pub(super) periods: Periods,
     /// What its single records and their repeats have cost so far.
     pub(super) cost: u64,
+    pub(super) repeats: u64,
     pub(super) nap: Nap,
 }
 
@@ -47,6 +48,7 @@ impl Traces {
                 unbroken: Unbroken::default(),
                 periods: Periods::default(),
                 cost: 0,
+                repeats: 0,
                 nap: Nap::default(),
             }
         });
@@ -105,6 +107,13 @@ impl Holder {
 
     pub(super) fn sent_after(&self, other: &Self) -> i32 {
         self.sent.wrapping_sub(other.sent).cast_signed()
+    }
+
+    /// Whether both come from one address, or from one sFlow agent.
+    pub(super) fn is_beside(&self, other: &Self) -> bool {
+        let agents = self.stamp.zip(other.stamp);
+        self.exporter == other.exporter
+            || matches!(agents, Some((Stamp::Agent(one, _), Stamp::Agent(another, _))) if one == another)
     }
 
     /// Whether the two have the same time. Some formats' times cannot be compared, and then it is `None` unless the exporter

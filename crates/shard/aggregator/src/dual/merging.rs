@@ -89,6 +89,7 @@ mod tests {
             numbers: [ms.start, ms.end - 1],
             records: least(0, 2).map(|(hash, _)| hash).collect(),
             numbered: least(1, 1).next(),
+            datagram: None,
             run: least(2, 1).next().map(|(hash, _)| Run { hash, number: ms.end, skipped: 0 }),
             series: stamped(2, 2).collect(),
             singles: stamped(3, 6).collect(),

@@ -159,6 +159,7 @@ mod tests {
             numbers: [0; 2],
             records: Default::default(),
             numbered: None,
+            datagram: None,
             run: None,
             series: Default::default(),
             singles: Default::default(),

@@ -105,7 +105,7 @@ impl Trails {
         };
         let searched = if lag_ms.is_some() { [from, to] } else { [first, newest] };
         let ratio = (until.records - since.records) as f64 / (end.records - begin.records).max(1) as f64;
-        let room = (PASSAGE as f64 * (0.5 + 1.5 * ratio.max(1.0))) as usize;
+        let room = (PASSAGE as f64 * (0.75 + 1.2 * ratio.max(1.0))) as usize;
         let earliest = end.records.saturating_sub((AT_ONCE + 1) * PASSAGE).max(ours.posts[0].records);
         trial.tried_through = trial.tried_through.clamp(earliest, end.records);
         while trial.tried_through + 2 * PASSAGE <= end.records {

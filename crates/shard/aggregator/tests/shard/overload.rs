@@ -80,6 +80,7 @@ impl Rig {
             shape: floodwall_model::Shape::UNKNOWN,
             protocol_unknown: false,
             is_rest: false,
+            print: Default::default(),
             slack: Slack::NONE,
             start: time,
             end: time,

@@ -15,6 +15,7 @@ use itertools::Itertools;
 
 use super::agenda::{Kind, Turn, USUAL_COST};
 use super::dossier::{Basis, Subject};
+use super::overlap::Overlap;
 use super::track::Track;
 use super::{Detector, WORK_PER_POLL, meter};
 use crate::{TARGETS, is_host, spread};
@@ -42,6 +43,8 @@ pub(super) struct Hearing {
     pub(super) has_other_proofs: bool,
     /// Its flood is over, and its past may support no other.
     pub(super) forgets_past: bool,
+    /// Its proof has counted these twice.
+    pub(super) overlap: Option<Overlap>,
     again_at: Option<Time>,
     turn: Turn,
     /// What its shares and its tests have cost together, once it has been judged.
@@ -175,6 +178,7 @@ impl Detector {
             repeats,
             has_other_proofs,
             forgets_past,
+            overlap: None,
             again_at,
             turn,
             cost: None,
@@ -198,6 +202,9 @@ impl Detector {
             && let Some(row) = self.plan.customers.row_around(target)
         {
             self.tree.forget_past(target, row);
+        }
+        if let Some(overlap) = &hearing.overlap {
+            overlap.take_out(&mut self.tree, &[target], &self.plan, self.now);
         }
         if hearing.has_other_proofs {
             self.choose_totals(target);

@@ -13,6 +13,7 @@ use super::choice::{Choice, Decision, Ground, Rest, choose};
 use super::hearing::Hearing;
 use super::log::HORIZON;
 use super::matches::Unfitted;
+use super::overlap::Overlap;
 use super::proof::{Proof, Verdict, prove_with};
 use super::repeat::without_heavy;
 use super::series::{Age, Amount, Condensed, Piece, Share, Slice, extent, units};
@@ -101,6 +102,9 @@ impl Detector {
             }
             let finding = self.prove_anew(hearing, row, test, from);
             hearing.work += finding.work;
+            if hearing.overlap.is_some() {
+                return hearing.again_by(now);
+            }
             // Traffic that only raises an alert is looked at when that is repeated.
             if test == Test::Chosen || hearing.track.proved[test as usize].is_none() {
                 trigger = if test == Test::Spared { trigger } else { test };
@@ -202,7 +206,16 @@ impl Detector {
         let proved = if proof.is_some() { choice.taken.classes } else { ClassSet::NONE };
         let unfitted =
             Unfitted { span: choice.onset..end, is_leak, proved, worth: choice.proof.worth as f32 };
-        let crossing = (classes != covered.as_matched() || is_leak).then(|| {
+        let is_news = classes != covered.as_matched() || is_leak;
+        if is_news {
+            let mut pieces = Vec::new();
+            self.tree.own((target, row, test), case.floor..Slice::MAX, |it| pieces.push(it), |_, _| {});
+            if let Some(overlap) = Overlap::among(pieces, &self.tree, now) {
+                (hearing.overlap, hearing.track.waits_since[test as usize]) = (Some(overlap), None);
+                return finding;
+            }
+        }
+        let crossing = is_news.then(|| {
             let shares = rest.as_ref().map_or(&finding.shares, |rest| &rest.shares);
             let crossing = self.crossing(case, shares, &choice.proof, covered, classes);
             // Floods on narrower targets may have lifted a wide one before its own began.

@@ -156,7 +156,7 @@ impl Detector {
         let (present, rate, delay) = (self.slice(self.now), f64::from(run.rate), run.delay);
         let slack = run.slack.map(|slices| slices.min(HORIZON as u16));
         let (is_in_haste, mut last_row) = (self.is_in_haste(), None);
-        for Sum { host, tag, age, lag, length, packets, bytes } in sums.iter().copied() {
+        for Sum { host, tag, age, lag, length, packets, bytes, print } in sums.iter().copied() {
             if is_in_haste && self.passes_over(host.into(), tag, &mut last_row) {
                 continue;
             }
@@ -178,7 +178,7 @@ impl Detector {
             share.caution = [0, 1].map(|side| slack[side].min(run.caution[side].into()) as u8);
             share.thin = Thin::of_packets(run.thin);
             let lag = lag.saturating_sub(later as i16);
-            let piece = Piece { share, host: host.into(), collector, feed, lag, delay };
+            let piece = Piece { share, host: host.into(), collector, feed, lag, delay, print };
             pieces.push(Arrival::new(piece, piece.host.into(), is_backfill, terms));
         }
     }
@@ -193,7 +193,15 @@ impl Detector {
         };
         let (last, kind) = (read - Slice::from(lag), (tag.doubted(), grade));
         let share = self.share(self.slice(self.now), (last, length), kind, amount)?;
-        let piece = Piece { share, host: target.addr(), collector, feed: Piece::TOTAL, lag, delay: 0 };
+        let piece = Piece {
+            share,
+            host: target.addr(),
+            collector,
+            feed: Piece::TOTAL,
+            lag,
+            delay: 0,
+            print: Default::default(),
+        };
         Some(Arrival::new(piece, target, false, terms))
     }
 }

@@ -26,6 +26,7 @@ mod matches;
 mod merge;
 mod meter;
 mod outline;
+mod overlap;
 mod plans;
 mod postponed;
 mod proof;

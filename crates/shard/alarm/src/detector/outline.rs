@@ -68,7 +68,15 @@ mod tests {
                 let share = Share::new(first..first + 1, kind, Age::Recent, Default::default());
                 let (share, host) = (Share { sums: [random.u16(..).into(); 2], ..share }, [0; 4].into());
                 let (collector, feed) = (0, FeedId(random.u32(..800)));
-                pieces.push_back(Piece { share, host, collector, feed, lag: 0, delay: 0 });
+                pieces.push_back(Piece {
+                    share,
+                    host,
+                    collector,
+                    feed,
+                    lag: 0,
+                    delay: 0,
+                    print: Default::default(),
+                });
             }
             if random.u8(..10) == 0 {
                 let from = slice - random.i32(0..50);

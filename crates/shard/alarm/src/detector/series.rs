@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::ops::{Add, AddAssign, Mul, Range, Sub};
 
 use floodwall_model::chance::{FULL_PACKET_BYTES, Samples};
-use floodwall_model::{Limit, Volume};
+use floodwall_model::{Limit, Print, Volume};
 use floodwall_wire::alarm::Tag;
 use foldhash::fast::FixedState;
 use ipnet::IpNet;
@@ -408,6 +408,7 @@ pub(super) struct Piece {
     pub(super) lag: i16,
     /// The slices from its sending to that arrival.
     pub(super) delay: u16,
+    pub(super) print: Print,
 }
 
 impl Piece {

@@ -19,6 +19,7 @@ use ipnet::IpNet;
 use super::aside::{Aside, inside};
 use super::copies::Copies;
 use super::log::Log;
+use super::overlap::Overlapping;
 use super::series::{Piece, Share, Slice};
 use super::track::{Test, Track};
 use crate::is_host;
@@ -99,6 +100,7 @@ pub(super) struct Tree {
     /// The rows that recent plans have dissolved, and when. Their past is no part of a wider target's.
     pub(super) dissolved: Vec<(BTreeMap<IpNet, ClassSet>, Slice)>,
     pub(super) copies: Copies,
+    pub(super) overlapping: Overlapping,
     /// No node has been muted from this slice on.
     pub(super) muted_until: Slice,
 }
@@ -154,6 +156,7 @@ impl Tree {
             spared: near(&self.spared, prefixes),
             dissolved: self.dissolved.iter().map(|(rows, until)| (near(rows, prefixes), *until)).collect(),
             copies: self.copies.clone(),
+            overlapping: self.overlapping.clone(),
             ..*self
         }
     }

@@ -284,7 +284,15 @@ mod tests {
                     Share::new(last..last + 1, (Tag(0), Default::default()), Age::Recent, Default::default());
                 let (share, host) = (Share { sums: [random.u8(1..4).into(); 2], ..share }, [0; 4].into());
                 let id = copies.note(feed, false, last).0;
-                let piece = Piece { share, host, collector: feed.collector, feed: id, lag: 0, delay: 0 };
+                let piece = Piece {
+                    share,
+                    host,
+                    collector: feed.collector,
+                    feed: id,
+                    lag: 0,
+                    delay: 0,
+                    print: Default::default(),
+                };
                 log.push(piece);
                 pieces.push((feed, piece));
             }

@@ -15,7 +15,7 @@ use super::record::DatagramOrigin;
 use crate::{HORIZON, KEPT_BYTES, LEAST_KEPT, SECOND};
 
 pub(super) const LONGEST: Duration = Duration::from_secs((HORIZON / SECOND) as u64);
-/// While records come late, those that they may yet meet are kept in up to this many bytes, which is 22 million IPv4 records.
+/// While records come late, those that they may yet meet are kept in up to this many bytes, which is 17 million IPv4 records.
 const MOST_BYTES: usize = 256 << 20;
 /// A burst takes a second, its lateness is rounded down, and a watch takes time.
 const MARGIN: Duration = Duration::from_secs(4);
@@ -230,7 +230,7 @@ mod tests {
         let [mut with, mut without] = [(); 2].map(|()| Rig(Blocks::new(LONGEST), 0));
         with.play(100, true);
         without.play(100, false);
-        assert_eq!([with.held(), without.held()], [13, 48]);
+        assert_eq!([with.held(), without.held()], [13, 64]);
         assert_eq!(with.0.kept_from, without.0.kept_from);
     }
 

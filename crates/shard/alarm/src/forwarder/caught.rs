@@ -2,6 +2,7 @@
 //!
 //! A large flood's thousands of records so become a few, before they cost an attribution, a total or a sign.
 
+use floodwall_model::Print;
 use floodwall_model::chance::Samples;
 use floodwall_wire::alarm::Tag;
 
@@ -20,7 +21,7 @@ pub(super) struct Heap<A> {
 }
 
 /// Keyed by a host, and a record's origin, tag, lag and length.
-pub(super) struct Caught<A>(Combiner<(A, u64), ([i64; 2], f64, Finding)>);
+pub(super) struct Caught<A>(Combiner<(A, u64), ([i64; 2], f64, Finding, Print)>);
 
 impl<A: Address> Caught<A> {
     pub(super) fn new() -> Self {
@@ -32,18 +33,18 @@ impl<A: Address> Caught<A> {
     pub(super) fn add(&mut self, record: &Record<A>, tag: Tag, finding: Finding) {
         let times = u32::from(record.lag.cast_unsigned()) << 16 | u32::from(record.length);
         let fields = (u64::from(record.origin) << 8 | u64::from(tag.0)) << 32 | u64::from(times);
-        let (sum, squares, found) = self.0.entry((record.host, fields));
+        let (sum, squares, found, print) = self.0.entry((record.host, fields));
         *sum = [sum[0].saturating_add(record.amounts[0]), sum[1].saturating_add(record.amounts[1])];
-        (*squares, *found) = (*squares + squares_of(record), finding);
+        (*squares, *found, *print) = (*squares + squares_of(record), finding, print.and(record.print));
     }
 
     /// In batches of so many.
     pub(super) fn batches(&self, len: usize) -> impl Iterator<Item = impl Iterator<Item = Heap<A>> + Clone> {
         self.0.entries().chunks(len).map(|entries| {
-            entries.iter().map(|&((host, fields), (amounts, squares, finding))| {
+            entries.iter().map(|&((host, fields), (amounts, squares, finding, print))| {
                 let (origin, tag) = ((fields >> 40) as u16, Tag((fields >> 32) as u8));
                 let (lag, length) = ((fields >> 16) as i16, fields as u16);
-                Heap { record: Record { host, origin, amounts, lag, length, tag }, squares, finding }
+                Heap { record: Record { host, origin, amounts, lag, length, tag, print }, squares, finding }
             })
         })
     }

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use floodwall_model::Print;
 use floodwall_wire::alarm::{SLICE_MS, Tag};
 use ipnet::IpNet;
 use itertools::Itertools;
@@ -22,7 +23,7 @@ const GROUP_BITS: u8 = 10;
 /// Up to this many groups of every tick fit the processor's cache.
 const FETCHED_AHEAD: usize = 32;
 
-/// A record, with all but its host in 64 bits.
+/// A record, with all but its host and its print in 64 bits.
 ///
 /// From the lowest, those are the origin's 16, the tag's 6, and one that says if the record is *large*. A small record
 /// then has its length, lag, packets and bytes in the rest. A large one has 16 each for its length and lag, and
@@ -31,6 +32,7 @@ const FETCHED_AHEAD: usize = 32;
 #[repr(Rust, packed(4))]
 struct Entry<A> {
     host: A,
+    print: Print,
     bits: u64,
 }
 
@@ -39,8 +41,10 @@ impl<A: Address> Entry<A> {
 
     #[inline(always)]
     fn write(self, out: &mut [u8]) {
-        let (host, bits) = out.split_at_mut(size_of::<A>());
+        let (host, rest) = out.split_at_mut(size_of::<A>());
+        let (print, bits) = rest.split_at_mut(size_of::<Print>());
         self.host.write(host);
+        print.copy_from_slice(&self.print.0.to_ne_bytes());
         bits.copy_from_slice(&self.bits.to_ne_bytes());
     }
 
@@ -48,6 +52,7 @@ impl<A: Address> Entry<A> {
     fn read(bytes: &[u8]) -> Self {
         Self {
             host: A::read(bytes),
+            print: Print(u32::from_ne_bytes(*bytes[size_of::<A>()..].first_chunk().expect("it follows"))),
             bits: u64::from_ne_bytes(*bytes.last_chunk().expect("it ends with them")),
         }
     }
@@ -94,7 +99,7 @@ impl<A: Address> Recent<A> {
 
     #[inline(always)]
     pub(super) fn push(&mut self, record: &Record<A>) {
-        let Record { host, origin, amounts: [packets, bytes], lag, length, tag } = *record;
+        let Record { host, origin, amounts: [packets, bytes], lag, length, tag, print } = *record;
         self.longest_flow = self.longest_flow.max(length);
         let head = u64::from(origin) | u64::from(tag.0) << 16;
         let (early, [packets, bytes]) =
@@ -102,13 +107,13 @@ impl<A: Address> Recent<A> {
         if (u64::from(length) | early) >> TIME_BITS | packets >> PACKET_BITS | bytes >> BYTE_BITS == 0 {
             let small =
                 ((bytes << PACKET_BITS | packets) << TIME_BITS | early) << TIME_BITS | u64::from(length);
-            self.entries.push(Entry { host, bits: head | small << HEAD_BITS });
+            self.entries.push(Entry { host, print, bits: head | small << HEAD_BITS });
         } else if record.amounts != [0; 2] {
             let times = u64::from(length) | u64::from(lag.cast_unsigned()) << 16;
             let amounts = u64::from((record.amounts[0] as f32).to_bits())
                 | u64::from((record.amounts[1] as f32).to_bits()) << 32;
-            self.entries.push(Entry { host, bits: head | IS_LARGE | times << HEAD_BITS });
-            self.entries.push(Entry { host, bits: amounts });
+            self.entries.push(Entry { host, print, bits: head | IS_LARGE | times << HEAD_BITS });
+            self.entries.push(Entry { host, print, bits: amounts });
         }
     }
 
@@ -212,12 +217,12 @@ fn finest_group(subnet: u64) -> usize {
 }
 
 #[inline]
-fn unpack<A>(Entry { host, bits }: Entry<A>, next: impl FnOnce() -> Option<Entry<A>>) -> Record<A> {
+fn unpack<A>(Entry { host, print, bits }: Entry<A>, next: impl FnOnce() -> Option<Entry<A>>) -> Record<A> {
     let (origin, tag, mut rest) = (bits as u16, Tag((bits >> 16) as u8 % 64), bits >> HEAD_BITS);
     if bits & IS_LARGE != 0 {
         let both = next().map_or(0, |entry| entry.bits);
         let amounts = [both as u32, (both >> 32) as u32].map(|bits| f32::from_bits(bits) as i64);
-        return Record { host, origin, amounts, lag: (rest >> 16) as i16, length: rest as u16, tag };
+        return Record { host, origin, amounts, lag: (rest >> 16) as i16, length: rest as u16, tag, print };
     }
     let mut field = |bits: u32| {
         let all = rest;
@@ -227,7 +232,7 @@ fn unpack<A>(Entry { host, bits }: Entry<A>, next: impl FnOnce() -> Option<Entry
     let (length, lag, packets, bytes) =
         (field(TIME_BITS), field(TIME_BITS), field(PACKET_BITS), field(BYTE_BITS));
     let amounts = [packets as i64, bytes as i64];
-    Record { host, origin, amounts, lag: lag as i16 - EARLY, length: length as u16, tag }
+    Record { host, origin, amounts, lag: lag as i16 - EARLY, length: length as u16, tag, print }
 }
 
 #[cfg(test)]
@@ -247,7 +252,7 @@ mod tests {
         let records: Vec<_> = (all.zip(0..))
             .map(|((amounts, lag, length, tag), n)| {
                 let host = Ipv4Addr::new(10, 0, n % 3, n);
-                Record { host, origin: n.into(), amounts, lag, length, tag: Tag(tag) }
+                Record { host, origin: n.into(), amounts, lag, length, tag: Tag(tag), print: Print(n.into()) }
             })
             .collect();
         let mut recent = Recent::new(LONGEST);

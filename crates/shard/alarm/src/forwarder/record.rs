@@ -1,6 +1,6 @@
 //! A sample as the lane keeps it.
 
-use floodwall_model::Sieve;
+use floodwall_model::{Print, Sieve};
 use floodwall_wire::alarm::Tag;
 use floodwall_wire::dual::Source;
 
@@ -39,4 +39,5 @@ pub(super) struct Record<A> {
     /// How many slices it has before its last.
     pub(super) length: u16,
     pub(super) tag: Tag,
+    pub(super) print: Print,
 }

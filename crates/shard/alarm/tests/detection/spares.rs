@@ -121,6 +121,7 @@ fn a_busy_collectors_first_signs_count_by_half_if_all_of_its_routers_have_anothe
             numbers: [0; 2],
             records: Default::default(),
             numbered: None,
+            datagram: None,
             run: None,
             series: Default::default(),
             singles: Default::default(),
