@@ -17,6 +17,7 @@ const COVERED: Ms = 2 * HOLD + LULL;
 const ENOUGH: u8 = 2;
 
 /// Its times are the agent's own.
+#[derive(Default)]
 pub(super) struct Pulses {
     sampled_at: Ms,
     /// When it first sent only counters since then.
@@ -25,12 +26,6 @@ pub(super) struct Pulses {
     resumed: (Ms, bool),
     /// How many of its last runs may have been pulses.
     count: u8,
-}
-
-impl Default for Pulses {
-    fn default() -> Self {
-        Self { sampled_at: 0, counted_at: None, resumed: (0, false), count: 0 }
-    }
 }
 
 impl Pulses {
@@ -50,7 +45,8 @@ impl Pulses {
         let is_brief = run <= *PULSE.end();
         self.count = if has_counted && sends_at_once && (is_brief || silence <= COVERED) {
             ENOUGH
-        } else if PULSE.contains(&run) {
+        } else if PULSE.contains(&run) && (self.resumed.0 > 0 || run < silence) {
+            // Nothing is known of the time before its first run, so that must be the shorter.
             if self.resumed.1 { ENOUGH } else { ENOUGH.min(self.count + 1) }
         } else {
             self.count * u8::from(is_brief)

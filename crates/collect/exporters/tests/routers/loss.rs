@@ -95,7 +95,11 @@ fn silence_makes_windows_partial_in_time_and_a_return_without_loss_completes_the
         rig.run_to(30_000).assert_partial(10..26, "silent");
         assert!((10..26).all(|window| rig.verdicts[&window][0].0 - (window + 1) * 1000 < 3_800));
         assert_eq!(rig.health().state, ExporterState::Silent);
-        rig.resume_afresh().run_to(40_000).assert_complete(5..36);
+        // Samples have no times, so an agent's backlog could still be to come.
+        let stop = if format == Format::Sflow { 10..31 } else { 10..10 };
+        rig.resume_afresh().run_to(40_000).assert_complete(5..stop.start);
+        rig.assert_partial(stop.clone(), "stalled");
+        rig.assert_complete(stop.end..36);
         rig.assert_sound();
     }
 }

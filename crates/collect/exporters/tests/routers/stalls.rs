@@ -66,7 +66,11 @@ fn traffic_that_pauses_and_resumes_at_its_usual_rate_stays_where_it_is_stamped()
         let router = rig.run_to(10_300 + pause).router();
         (router.sending, router.sampling) = (true, true);
         rig.run_to(25_000).assert_sound();
-        rig.assert_complete(5..21);
+        let stop = if pause > 1_000 { 10..14 } else { 10..10 };
+        rig.assert_complete(5..stop.start);
+        rig.assert_partial(stop.clone(), "stalled");
+        rig.assert_complete(stop.end..21);
+        assert!(rig.counted.iter().all(|flow| flow.at < 10_000 || flow.at - flow.end <= 25));
     }
 }
 

@@ -46,6 +46,7 @@ pub(crate) fn sample(dst: IpAddr, class: Class, at: Time) -> Sample {
         shape: floodwall_model::Shape::UNKNOWN,
         protocol_unknown,
         is_rest,
+        print: Default::default(),
         slack: Slack::NONE,
         start: at,
         end: at,

@@ -164,7 +164,15 @@ mod tests {
         let (mut attributions, mut sent) = (Attributions::default(), Vec::new());
         let target = |nth: u32| IpNet::from(std::net::IpAddr::from(nth.to_be_bytes()));
         let numbers = Vec::from_iter((0..500).map(|nth| attributions.open(target(nth))));
-        let record = Record { host: (), origin: 0, amounts: [1, 9], lag: 0, length: 0, tag: Tag(0) };
+        let record = Record {
+            host: (),
+            origin: 0,
+            amounts: [1, 9],
+            lag: 0,
+            length: 0,
+            tag: Tag(0),
+            print: Default::default(),
+        };
         for arrived in 400..400 + 5 * 40 {
             for (number, exporter) in itertools::iproduct!(&numbers, 0..7) {
                 attributions.add(
@@ -195,7 +203,15 @@ mod tests {
     fn every_rise_is_sent_exactly_and_a_steady_flood_every_eighth_second() {
         let (mut attributions, mut sent) = (Attributions::default(), Vec::new());
         let number = attributions.open("10.0.0.1/32".parse().unwrap());
-        let record = Record { host: (), origin: 0, amounts: [1, 9], lag: 0, length: 0, tag: Tag(0) };
+        let record = Record {
+            host: (),
+            origin: 0,
+            amounts: [1, 9],
+            lag: 0,
+            length: 0,
+            tag: Tag(0),
+            print: Default::default(),
+        };
         let rising = |epoch: Epoch| 1 + 30 * (epoch - 20).max(0).pow(2) as u64;
         for epoch in 1..=36 {
             for (exporter, records) in [(0, 100), (1, rising(epoch))] {

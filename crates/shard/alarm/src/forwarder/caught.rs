@@ -20,8 +20,11 @@ pub(super) struct Heap<A> {
     pub(super) finding: Finding,
 }
 
+/// A heap's amounts, squares, finding and print.
+type Sums = ([i64; 2], f64, Finding, Print);
+
 /// Keyed by a host, and a record's origin, tag, lag and length.
-pub(super) struct Caught<A>(Combiner<(A, u64), ([i64; 2], f64, Finding, Print)>);
+pub(super) struct Caught<A>(Combiner<(A, u64), Sums>);
 
 impl<A: Address> Caught<A> {
     pub(super) fn new() -> Self {

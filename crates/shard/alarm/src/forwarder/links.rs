@@ -165,6 +165,7 @@ mod tests {
             treatment: Treatment::Evidence,
             protocol_unknown: false,
             is_rest: false,
+            print: Default::default(),
             start,
             end,
             slack: Slack::NONE,
