@@ -58,6 +58,7 @@ pub use limits::{LimitTable, built_in_limits, named_limits};
 pub use network::parse_network;
 pub use node::Node;
 pub use pull::History;
+pub use replace::write_public;
 pub use secrets::Secrets;
 pub use source::SourceFile;
 pub use warn::warn_settings;

@@ -16,6 +16,8 @@ pub struct History {
     pub base: Option<[String; 2]>,
     /// Those after it, without the plan in force.
     pub after: Vec<[String; 2]>,
+    /// Even a file that only this folder has changed is replaced, and kept beside it.
+    pub sets_edits_aside: bool,
 }
 
 impl Config {
@@ -35,7 +37,7 @@ impl Config {
     /// folder's own version is kept beside it. Returns the paths of those. The caller has the [`Turn`](crate::Turn).
     pub fn pull(
         &mut self,
-        History { before: earlier, base: old, after }: History,
+        History { before: earlier, base: old, after, sets_edits_aside }: History,
         new: [String; 2],
         digest: u64,
     ) -> Result<Vec<PathBuf>, Error> {
@@ -79,7 +81,7 @@ impl Config {
                 }
             }
             pulled.write(&self.dir)?;
-            if stays {
+            if stays && !sets_edits_aside {
                 continue;
             }
             if kind == Kind::Config {

@@ -11,6 +11,11 @@ use crate::Error;
 pub(crate) const PUBLIC: u32 = 0o666;
 pub(crate) const PRIVATE: u32 = 0o600;
 
+/// Writes a file that holds no secret. Under `sudo`, a new one still gets its folder's owner.
+pub fn write_public(path: &Path, text: &str) -> Result<(), Error> {
+    replace_file(path, text, PUBLIC)
+}
+
 /// A file with nothing to lose is not synced: a large cluster has thousands, and `init` can be run again.
 pub(crate) fn replace_file(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
     let replace = || -> io::Result<()> {

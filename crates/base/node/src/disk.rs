@@ -1,5 +1,7 @@
 //! A node's databases, and the place where blocking work runs.
 
+mod offer;
+
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
@@ -13,6 +15,7 @@ use redb::{
 };
 use tokio::sync::oneshot;
 
+pub use self::offer::{OFFER, Offer};
 use crate::scratch::Scratch;
 
 /// The one table that every database has beside its owner's.
@@ -51,8 +54,7 @@ impl Converter {
         checks: bool,
     ) -> Result<Arc<Database>, DiskError> {
         open_with(Some(self), name, format, |builder| {
-            let mut database =
-                builder.create_with_backend(Scratch::over(file).map_err(redb::StorageError::from)?)?;
+            let mut database = over_scratch(builder, file)?;
             checks.then(|| database.check_integrity()).transpose().map(|_| database)
         })
     }
@@ -74,6 +76,10 @@ pub trait Storage: Send + Sync {
     fn image(&self, _name: &str) -> std::io::Result<Image> {
         Err(std::io::ErrorKind::Unsupported.into())
     }
+    /// The names of all databases. Blocks.
+    fn names(&self) -> Vec<String>;
+    /// Deletes a database that is not in use. Blocks.
+    fn remove(&self, name: &str) -> std::io::Result<()>;
     /// Moves a database out of the way, so that the next `create` makes a new one. Blocks.
     fn set_aside(&self, name: &str) -> std::io::Result<()>;
     /// The file that was last set aside under this name, which will only be read. Blocks.
@@ -110,12 +116,13 @@ impl DiskError {
     }
 
     /// The file itself is bad, as a copy taken from a running node can be. Trying again cannot help.
+    ///
+    /// A conversion begins only once the file has passed its check, so its failure is never that.
     pub fn is_damage(&self) -> bool {
         use std::io::ErrorKind::{InvalidData, UnexpectedEof};
-        let (Self::Database { source, .. } | Self::Conversion { source, .. }) = self else { return false };
-        match source {
-            redb::Error::Corrupted(_) => true,
-            redb::Error::Io(error) => {
+        match self {
+            Self::Database { source: redb::Error::Corrupted(_), .. } => true,
+            Self::Database { source: redb::Error::Io(error), .. } => {
                 matches!(error.kind(), InvalidData | UnexpectedEof)
             }
             _ => false,
@@ -127,12 +134,32 @@ thread_local! {
     static IS_GUARDED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Does some work on a database. redb trusts the pages that it reads, so a panic in it is taken for damage.
+#[derive(Debug, thiserror::Error)]
+#[error("work on it has panicked, through a bug or a damaged page")]
+struct Panicked;
+
+/// Does some work on a database, and turns a panic into an error that is not damage.
+///
+/// redb trusts the pages that it reads, so a damaged one can cause that. But a bug would on every replica alike, so only
+/// [the file's own check](Disk::set_aside_if_damaged) may decide.
 pub fn guarded<T, E: From<redb::Error>>(work: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
     let was_guarded = IS_GUARDED.replace(true);
     let outcome = catch_unwind(AssertUnwindSafe(work));
     IS_GUARDED.set(was_guarded);
-    outcome.unwrap_or_else(|_| Err(redb::Error::Corrupted("a page cannot be read".into()).into()))
+    outcome.unwrap_or_else(|_| Err(redb::Error::Io(std::io::Error::other(Panicked)).into()))
+}
+
+/// Whether [`guarded`] has made this error of a panic.
+pub fn is_panic(error: &redb::Error) -> bool {
+    matches!(error, redb::Error::Io(error) if error.get_ref().is_some_and(|it| it.is::<Panicked>()))
+}
+
+/// Opens or checks a file, for which none but redb's code runs. So a panic here is the check's failure.
+fn checking<T>(work: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, redb::Error> {
+    guarded(work).map_err(|error| match is_panic(&error) {
+        true => redb::Error::Corrupted("a page cannot be read".into()),
+        false => error,
+    })
 }
 
 /// Whether a panic on this thread would be caught by [`guarded`].
@@ -186,6 +213,11 @@ impl Disk {
                 self.set_aside(name, &format!("{error:?}")).await?;
                 load().await
             }
+            Err(DiskError::Database { source, .. })
+                if is_panic(&source) && self.set_aside_if_damaged(name).await? =>
+            {
+                load().await
+            }
             loaded => loaded,
         }
     }
@@ -222,10 +254,7 @@ impl Disk {
     ) -> Result<T, DiskError> {
         let (disk, name) = (self.clone(), name.to_owned());
         self.offload(move || {
-            let database = open_with(disk.converter, &name, format, |builder| {
-                let file = Scratch::over(disk.storage.peek(&name)?).map_err(redb::StorageError::from)?;
-                builder.create_with_backend(file)
-            })?;
+            let database = disk.open_in_memory(&name, &name, format)?;
             guarded(|| read(database)).map_err(|source| failed(&name, source))
         })
         .await
@@ -236,6 +265,23 @@ impl Disk {
         tracing::error!(damage, "the {name} database is damaged; setting it aside and starting empty");
         let (storage, owned) = (self.storage.clone(), name.to_owned());
         self.offload(move || storage.set_aside(&owned)).await.map_err(|error| failed(name, error.into()))
+    }
+
+    /// Checks every page of a database that is closed, and gives it up if that fails. Returns whether it has.
+    pub async fn set_aside_if_damaged(&self, name: &str) -> Result<bool, DiskError> {
+        let (storage, owned) = (self.storage.clone(), name.to_owned());
+        let check = move || {
+            let mut database =
+                over_scratch(Database::builder().set_cache_size(CACHE_BYTES), storage.peek(&owned)?)?;
+            Ok(database.check_integrity()?)
+        };
+        match self.offload(move || checking(check)).await.map_err(|source| failed(name, source)) {
+            Err(error) if error.is_damage() => {
+                self.set_aside(name, &format!("{error:?}")).await.map(|()| true)
+            }
+            Err(error) if !error.is_absence() => Err(error),
+            _ => Ok(false),
+        }
     }
 
     /// The file that was last set aside under this name, if there is one.
@@ -368,6 +414,15 @@ impl Disk {
     fn open_blocking(&self, name: &str, format: u32) -> Result<Arc<Database>, DiskError> {
         open_with(self.converter, name, format, |builder| self.storage.create(name, builder))
     }
+
+    /// Opens the file `name` as a database of some kind. What is written to it is not kept.
+    fn open_in_memory(&self, name: &str, kind: &str, format: u32) -> Result<Arc<Database>, DiskError> {
+        open_with(self.converter, kind, format, |builder| over_scratch(builder, self.storage.peek(name)?))
+    }
+}
+
+fn over_scratch(builder: &Builder, file: Box<dyn StorageBackend>) -> Result<Database, DatabaseError> {
+    builder.create_with_backend(Scratch::over(file).map_err(redb::StorageError::from)?)
 }
 
 fn open_with(
@@ -382,13 +437,13 @@ fn open_with(
         let database = create(Database::builder().set_cache_size(cache_bytes))?;
         Ok((stamp_of(&database)?, database))
     };
-    let database = match guarded(open).map_err(unusable)? {
+    let database = match checking(open).map_err(unusable)? {
         (Some(found), database) if found == format => database,
-        (None, database) => guarded(|| convert_and_stamp(database, |_| Ok(()), format)).map_err(unusable)?,
+        (None, database) => checking(|| convert_and_stamp(database, |_| Ok(()), format)).map_err(unusable)?,
         (Some(found), mut database) => {
             let Some(step) = converter.and_then(|converter| (converter.step_for)(name, found)) else {
                 // It may be a flipped bit, and not another version.
-                guarded(move || Ok(database.check_integrity()?)).map_err(unusable)?;
+                checking(move || Ok(database.check_integrity()?)).map_err(unusable)?;
                 return Err(DiskError::Format { name: name.to_owned(), found, expected: format });
             };
             tracing::info!("converting the {name} database, which an earlier release wrote");

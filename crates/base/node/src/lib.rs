@@ -25,7 +25,10 @@ use floodwall_model::{Lineage, Member, NodeName};
 use rand::rngs::StdRng;
 
 pub use clock::{Arrivals, Clock};
-pub use disk::{ARCHIVE, Disk, DiskError, Image, Offloaded, ReopeningDatabase, guarded, is_guarded};
+pub use disk::{
+    ARCHIVE, Disk, DiskError, Image, OFFER, Offer, Offloaded, ReopeningDatabase, guarded, is_guarded,
+    is_panic,
+};
 pub use downlink::{Downlink, NodeHealth, Roster};
 pub use monitor::Monitor;
 pub use net::{Doorman, Event, Frame, Inbox, Net, Peer, Stranger};

@@ -79,20 +79,17 @@ thread_local! {
     static OPENING: Cell<Option<PathBuf>> = const { Cell::new(None) };
 }
 
-/// redb trusts the pages that it reads, and a damaged one can make it panic at every start. So a panic has the
-/// folder's databases checked whole when they are next opened. One that cannot even be checked is set aside.
+/// redb trusts the pages that it reads, and a damaged one can make it panic again as it unwinds, which ends the process. So
+/// a panic in work on a database has the archive checked whole when it is next opened, as all others always are. One that
+/// cannot even be checked is set aside.
 fn suspect_on_panic(folder: PathBuf) {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         if let Some(database) = OPENING.take() {
             eprintln!("{} is damaged; setting it aside", database.display());
             _ = set_aside(&database);
-        } else {
-            let files = fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
-            for database in files.filter(|file| file.extension().is_some_and(|extension| extension == "redb"))
-            {
-                _ = File::create(database.with_extension("suspect"));
-            }
+        } else if floodwall_node::is_guarded() && folder.join(format!("{ARCHIVE}.redb")).exists() {
+            _ = File::create(folder.join(format!("{ARCHIVE}.suspect")));
         }
         report(panic);
     }));
@@ -154,6 +151,14 @@ impl Storage for Folder {
         let path = self.path.join(format!("{name}.redb"));
         let (length, image) = self.readers(name).image(&path, tempfile::tempfile_in(&self.path)?)?;
         Ok((length, Box::new(image)))
+    }
+
+    fn names(&self) -> Vec<String> {
+        databases(&self.path).unwrap_or_default()
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(format!("{name}.redb")))
     }
 
     fn set_aside(&self, name: &str) -> std::io::Result<()> {
@@ -223,7 +228,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_database_is_checked_whole_as_it_is_opened_and_the_archive_only_after_a_panic() {
+    async fn a_database_is_checked_whole_as_it_is_opened_and_the_archive_only_after_a_panic_in_work_on_it() {
         if !is_alone() {
             return;
         }
@@ -248,7 +253,9 @@ mod tests {
         };
         assert!(is_refused("rotten"));
 
-        std::panic::catch_unwind(|| panic!("as redb may")).unwrap_err();
+        std::panic::catch_unwind(|| panic!("a bug elsewhere")).unwrap_err();
+        assert!(!place.path().join(format!("{ARCHIVE}.suspect")).exists());
+        floodwall_node::guarded::<(), redb::Error>(|| panic!("as redb may")).unwrap_err();
         assert!(folder.create("sound", &Builder::new()).is_ok());
         assert!(is_refused(ARCHIVE));
     }

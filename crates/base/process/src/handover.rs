@@ -25,6 +25,7 @@ use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
     SendFlags, recvmsg, sendmsg,
 };
+use rustix::process::{Pid, WaitOptions, waitpid};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
 
@@ -47,6 +48,8 @@ struct Letter {
 pub struct Handover {
     letter: Letter,
     sockets: Mutex<Vec<Socket>>,
+    /// Those that were handed over on addresses which the configuration no longer has.
+    former: Mutex<Vec<Socket>>,
 }
 
 /// The path by which this program was started. Unlike `current_exe`, it goes on leading through any symbolic link.
@@ -59,13 +62,13 @@ impl Handover {
     pub fn fresh() -> io::Result<Self> {
         let letter =
             Letter { origin_us: oscillator::system_us(), notes: Notes::new(), path: started_from()? };
-        Ok(Self { letter, sockets: Mutex::default() })
+        Ok(Self { letter, sockets: Mutex::default(), former: Mutex::default() })
     }
 
-    /// Takes whatever was handed over. Sockets on other `addresses` are closed, since the configuration has changed.
+    /// Takes whatever was handed over. Sockets that are on none of `addresses` stay only until the new ones are bound.
     pub fn receive(addresses: &[SocketAddr]) -> io::Result<Self> {
         match std::env::var(VARIABLE).is_ok_and(|id| id == std::process::id().to_string()) {
-            true => Self::read(io::stdin(), addresses),
+            true => Self::read(io::stdin(), addresses).inspect(|_| bury_orphans()),
             false => Self::fresh(),
         }
     }
@@ -79,9 +82,15 @@ impl Handover {
             return Err(io::ErrorKind::InvalidData.into());
         };
         let letter = File::from(all.next().ok_or(io::ErrorKind::InvalidData)?);
-        let mut sockets = Vec::from_iter(all.map(Socket::from));
-        sockets.retain(|socket| address_of(socket).is_some_and(|it| addresses.contains(&it)));
-        Ok(Self { letter: serde_json::from_reader(BufReader::new(letter))?, sockets: sockets.into() })
+        let is_wanted = |socket: &Socket| address_of(socket).is_some_and(|it| addresses.contains(&it));
+        let (sockets, former): (Vec<_>, _) = all.map(Socket::from).partition(is_wanted);
+        let letter = serde_json::from_reader(BufReader::new(letter))?;
+        Ok(Self { letter, sockets: sockets.into(), former: former.into() })
+    }
+
+    /// The addresses of its sockets.
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        self.sockets.lock().unwrap().iter().filter_map(address_of).collect()
     }
 
     /// Where new programs are installed.
@@ -99,31 +108,45 @@ impl Handover {
 
     /// The listener that was handed over, or else a new one.
     pub fn listen(&self, address: SocketAddr) -> io::Result<TcpListener> {
-        if let Some(inherited) = self.find(Type::STREAM, address)? {
-            return Ok(inherited.into());
+        self.claim(Type::STREAM, address, || listen(address), |socket| Ok(socket.into()))
+    }
+
+    /// The same for a UDP socket, of which the caller makes its own kind.
+    pub fn datagrams<T: AsFd>(
+        &self,
+        address: SocketAddr,
+        bind: impl FnOnce() -> io::Result<T>,
+        inherit: impl FnOnce(UdpSocket) -> io::Result<T>,
+    ) -> io::Result<T> {
+        self.claim(Type::DGRAM, address, bind, |socket| inherit(socket.into()))
+    }
+
+    /// If a changed address cannot be bound, the node goes on with the socket that it had, since it cannot go back.
+    fn claim<T: AsFd>(
+        &self,
+        kind: Type,
+        address: SocketAddr,
+        bind: impl FnOnce() -> io::Result<T>,
+        inherit: impl FnOnce(Socket) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let (mut sockets, mut former) = (self.sockets.lock().unwrap(), self.former.lock().unwrap());
+        let is_alike = |socket: &Socket| socket.r#type().ok() == Some(kind);
+        if let Some(held) = sockets.iter().find(|it| is_alike(it) && address_of(it) == Some(address)) {
+            return inherit(held.try_clone()?);
         }
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
-        socket.set_reuse_address(true)?;
-        socket.bind(&address.into())?;
-        socket.listen(BACKLOG)?;
-        self.keep(&socket)?;
-        Ok(socket.into())
-    }
-
-    /// The UDP socket that was handed over, if one was.
-    pub fn datagrams(&self, address: SocketAddr) -> io::Result<Option<UdpSocket>> {
-        Ok(self.find(Type::DGRAM, address)?.map(Socket::into))
-    }
-
-    /// Keeps a new socket open for the next program.
-    pub fn keep(&self, socket: impl AsFd) -> io::Result<()> {
-        self.sockets.lock().unwrap().push(socket.as_fd().try_clone_to_owned()?.into());
-        Ok(())
-    }
-
-    fn find(&self, kind: Type, address: SocketAddr) -> io::Result<Option<Socket>> {
-        let is_it = |it: &&Socket| it.r#type().ok() == Some(kind) && address_of(it) == Some(address);
-        self.sockets.lock().unwrap().iter().find(is_it).map(Socket::try_clone).transpose()
+        // One on the same port would be in the way.
+        let is_usable = address.ip().is_unspecified() || UdpSocket::bind((address.ip(), 0)).is_ok();
+        former.retain(|it| !is_usable || address_of(it).is_none_or(|it| it.port() != address.port()));
+        let spare = former.iter().position(is_alike).map(|place| former.remove(place));
+        let socket = match (bind(), spare) {
+            (Err(error), Some(spare)) => {
+                tracing::error!(%error, "cannot listen on {address}, so the node keeps its former address");
+                inherit(spare)?
+            }
+            (bound, _) => bound?,
+        };
+        sockets.push(socket.as_fd().try_clone_to_owned()?.into());
+        Ok(socket)
     }
 
     /// Returns only if `program` cannot be started.
@@ -152,6 +175,24 @@ impl Handover {
     }
 }
 
+/// Listens as a node does, and keeps nothing for a later program.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket.into())
+}
+
+/// Waits for the children of the program before this one, such as hooks' scripts. This one has started none yet.
+fn bury_orphans() {
+    let children = std::fs::read_to_string("/proc/thread-self/children").unwrap_or_default();
+    for child in children.split_whitespace().filter_map(|id| Pid::from_raw(id.parse().ok()?)) {
+        let wait = move || rustix::io::retry_on_intr(|| waitpid(Some(child), WaitOptions::empty()));
+        drop(std::thread::Builder::new().spawn(wait));
+    }
+}
+
 fn address_of(socket: &Socket) -> Option<SocketAddr> {
     socket.local_addr().ok()?.as_socket()
 }
@@ -160,21 +201,36 @@ fn address_of(socket: &Socket) -> Option<SocketAddr> {
 mod tests {
     use super::*;
 
+    const ANY_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 0);
+
+    fn receive(handover: &Handover, address: SocketAddr) -> UdpSocket {
+        handover.datagrams(address, || UdpSocket::bind(address), Ok).unwrap()
+    }
+
     #[test]
     fn a_datagram_that_comes_between_two_programs_waits_for_the_second() {
         let old = Handover::fresh().unwrap();
-        let [kept, moved] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
-        let [address, former] = [&kept, &moved].map(|it| it.local_addr().unwrap());
-        [kept, moved].into_iter().for_each(|it| old.keep(it).unwrap());
+        let address = receive(&old, ANY_PORT).local_addr().unwrap();
         let notes = Notes::from([("read".into(), 7.into()), ("long".into(), "x".repeat(1 << 20).into())]);
         let (letter, origin_us) = (old.write(notes.clone()).unwrap(), old.origin_us());
         drop(old);
-        UdpSocket::bind("127.0.0.1:0").unwrap().send_to(b"flow", address).unwrap();
+        UdpSocket::bind(ANY_PORT).unwrap().send_to(b"flow", address).unwrap();
 
         let new = Handover::read(letter, &[address]).unwrap();
         assert_eq!((new.notes(), new.origin_us()), (notes, origin_us));
-        assert_eq!(new.datagrams(address).unwrap().unwrap().recv(&mut [0; 9]).unwrap(), 4);
-        assert!(new.datagrams(former).unwrap().is_none());
+        assert_eq!(receive(&new, address).recv(&mut [0; 9]).unwrap(), 4);
+    }
+
+    #[test]
+    fn a_node_moves_to_a_changed_address_unless_that_is_taken() {
+        let taken = UdpSocket::bind(ANY_PORT).unwrap();
+        for (changed, stays) in [(taken.local_addr().unwrap(), true), (ANY_PORT, false)] {
+            let old = Handover::fresh().unwrap();
+            let former = receive(&old, ANY_PORT).local_addr().unwrap();
+            let new = Handover::read(old.write(Notes::new()).unwrap(), &[changed]).unwrap();
+            let address = receive(&new, changed).local_addr().unwrap();
+            assert_eq!((address == former, new.addresses()), (stays, vec![address]));
+        }
     }
 
     /// Later releases must go on passing this as it stands.

@@ -1,36 +1,39 @@
-//! Takes over the records of the folder that a backup has replaced, which may be the only copy of the newer ones.
+//! Merges the records that a restore has left beside this controller's, which may be the only copy of some.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use floodwall_node::{DiskError, Offer, Pages, guarded};
 use redb::{Database, Error};
 
 use crate::copying::{batches, ended_since};
 use crate::peers::Attacks;
-use crate::{retention, store, watch};
+use crate::{retention, salvage, store, watch};
 
-/// The name under which the operator puts the replaced folder's file beside the backup's.
-pub(crate) const NAME: &str = "attacks-newer";
 const RETRY_AFTER: Duration = Duration::from_secs(10);
 
+/// It waits only for this controller's own disk.
 pub(crate) async fn take_over(attacks: &Attacks) {
-    while try_once(attacks).await.is_none() {
-        tokio::time::sleep(RETRY_AFTER).await;
+    for offer in attacks.disk.offers(store::NAME, store::FORMAT).await {
+        let try_once = |offer: Offer| attacks.on_disk(move |own| take(&offer, own));
+        while try_once(offer.clone()).await.is_none() {
+            tracing::error!("not ready until the records that a restore has left can be saved");
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
     }
 }
 
-async fn try_once(attacks: &Attacks) -> Option<()> {
-    let newer = match attacks.disk.peek(NAME, store::FORMAT, Ok).await {
-        Ok(newer) => newer,
-        Err(error) if error.is_absence() => return Some(()),
-        Err(error) => {
-            tracing::error!(?error, "not ready until {NAME}.redb can be read, or has been removed");
-            return None;
-        }
+/// An error is that of `own`.
+fn take(offer: &Offer, own: &Database) -> Result<(), Error> {
+    let (fault, has_known_format) = match offer.open() {
+        Ok(newer) => (guarded(|| merge(newer, own)).err().map(|error| error.to_string()), true),
+        Err(error) => (Some(format!("{error:?}")), !matches!(error, DiskError::Format { .. })),
     };
-    // Its damage is not that of this controller's own file.
-    let outcome = attacks.on_disk(move |own| Ok(floodwall_node::guarded(|| merge(newer, own)))).await?;
-    outcome.inspect_err(|error| tracing::error!(%error, "not ready until {NAME}.redb has been merged")).ok()
+    if let Some(file) = offer.file().filter(|_| fault.is_some() && has_known_format) {
+        salvage::take_over(own, Pages::new(file))?;
+    }
+    offer.end(fault);
+    Ok(())
 }
 
 fn merge(newer: Arc<Database>, own: &Database) -> Result<(), Error> {

@@ -53,6 +53,16 @@ impl Token {
         self.terms.expires_at.is_some_and(|end| end <= now)
     }
 
+    /// Its name and all that narrows it, as the audit log words them. `now` is the time of the entry.
+    pub fn in_words(&self, now: Time) -> String {
+        let Terms { expires_at, customer, groups } = &self.terms;
+        let mut about = vec![self.privilege.name().to_owned()];
+        about.extend(customer.iter().map(|name| format!("only {name}")));
+        about.extend(groups.iter().map(|(group, grant)| format!("{group}={grant}")));
+        about.extend(expires_at.map(|end| format!("for {} s", (end.ms_since(now).max(0) + 500) / 1000)));
+        format!("{} ({})", self.name, about.join(", "))
+    }
+
     /// Whether it, or one of its groups, is for one of some customers.
     pub fn depends_on(&self, is_meant: impl Fn(&str) -> bool) -> bool {
         self.without(is_meant).as_ref() != Some(self)
@@ -237,13 +247,11 @@ impl Access {
         !std::mem::replace(&mut self.folder, tokens.digests).is_empty()
     }
 
-    /// Returns the names of the named ones.
-    pub(crate) fn revoke_all(&mut self) -> Vec<String> {
+    /// Returns the named ones that have not expired, in words from which an operator can make their like again.
+    pub(crate) fn revoke_all(&mut self, at: Time) -> Vec<String> {
         self.revoked.extend(self.folder.drain(..).chain(self.tokens.keys().cloned()));
-        std::mem::take(&mut self.tokens)
-            .into_values()
-            .map(|it| format!("{} ({})", it.name, it.privilege.name()))
-            .collect()
+        let all = std::mem::take(&mut self.tokens).into_values();
+        all.filter(|it| !it.has_expired(at)).map(|it| it.in_words(at)).collect()
     }
 
     pub(crate) fn record(&mut self, deed: Deed, at: Time) {

@@ -270,7 +270,7 @@ impl State {
             version => format!("lineage {lineage}, from a backup of plan {version}"),
         };
         self.access.record(Deed::new(&by, "restore", subject), at);
-        for token in self.access.revoke_all() {
+        for token in self.access.revoke_all(at) {
             self.access.record(Deed::new(&by, "revoke-token", token), at);
         }
         while !self.registry.waiting.is_empty() {

@@ -59,10 +59,9 @@ fn step_for(name: &str, stamp: u32) -> Option<Step> {
         ("rules", 1) => steps![to_v060::enforcer::convert, to_v070::enforcer::convert, enforcer::convert],
         ("rules", 2) => steps![to_v070::enforcer::convert, enforcer::convert],
         ("rules", 3) => enforcer::convert,
-        // A restore keeps the replaced folder's file under the second name.
-        ("attacks" | "attacks-newer", 1) => steps![to_v070::attacks::convert, attacks::convert],
-        ("attacks" | "attacks-newer", 2) => steps![to_v070::attacks::convert_heads, attacks::convert],
-        ("attacks" | "attacks-newer", 3) => attacks::convert,
+        ("attacks", 1) => steps![to_v070::attacks::convert, attacks::convert],
+        ("attacks", 2) => steps![to_v070::attacks::convert_heads, attacks::convert],
+        ("attacks", 3) => attacks::convert,
         ("collector", 1) => steps![to_v070::collector::convert, collector::convert],
         ("collector", 2) => steps![to_v070::collector::convert_from_v060, collector::convert],
         ("collector", 3) => collector::convert,

@@ -7,10 +7,9 @@ use floodwall_node::{ARCHIVE, Disk, DiskError};
 use redb::{Database, StorageBackend};
 
 /// Every database, with the stamp that its owner gives it. An upgrade from this build to itself fails if one is out of date.
-const STAMPS: [(&str, u32); 12] = [
+const STAMPS: [(&str, u32); 11] = [
     (ARCHIVE, 2),
     ("attacks", 4),
-    ("attacks-newer", 4),
     ("clocks", 1),
     ("collector", 4),
     ("kinships", 1),

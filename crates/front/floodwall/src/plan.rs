@@ -119,6 +119,7 @@ fn history(config: &Config, client: &Client, plans: &Plans, newest: u64) -> Resu
         before: between(pulled, base.version)?,
         base: base_texts(config, client, plans)?,
         after: between(base.version + 1, newest)?,
+        sets_edits_aside: false,
     })
 }
 
@@ -157,7 +158,7 @@ fn list(cluster: &Cluster, config: &Config, client: &Client) -> Result<()> {
 /// Brings the folder up to the plan in force. Returns that plan's version, and keeps others from the folder meanwhile.
 pub(crate) fn pull(config: &Config, client: &Client) -> Result<(u64, Turn)> {
     let (mut config, turn) = Config::load_to_change(config.dir())?;
-    let (version, plans, set_aside) = bring_up(&mut config, client)?;
+    let (version, plans, set_aside) = bring_up(&mut config, client, false)?;
     for copy in set_aside {
         eprintln!("warning: this folder's own edits are set aside in {}; make them again", copy.display());
     }
@@ -172,11 +173,13 @@ pub(crate) fn pull(config: &Config, client: &Client) -> Result<(u64, Turn)> {
 pub(crate) fn bring_up(
     config: &mut Config,
     client: &Client,
+    sets_edits_aside: bool,
 ) -> Result<(u64, Plans, Vec<std::path::PathBuf>)> {
     let plans = listed(config, client)?;
     let new = files(client, None)?;
     let (version, digest) = (new.version, reload::digest(&new.digest)?);
-    let set_aside = config.pull(history(config, client, &plans, version)?, texts(new)?, digest)?;
+    let history = History { sets_edits_aside, ..history(config, client, &plans, version)? };
+    let set_aside = config.pull(history, texts(new)?, digest)?;
     Ok((version, plans, set_aside))
 }
 

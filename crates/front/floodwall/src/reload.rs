@@ -62,7 +62,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         .send(Method::POST, route, &files(&config)?)
         .map_err(|error| if error.is::<Conflict>() { anyhow!("{error}.\n{WAYS_OUT}.") } else { error })?;
     if args.merge {
-        let pulled = plan::bring_up(&mut config, &client).and_then(|(.., set_aside)| {
+        let pulled = plan::bring_up(&mut config, &client, false).and_then(|(.., set_aside)| {
             set_aside
                 .iter()
                 .for_each(|copy| eprintln!("note: the file as you edited it is kept in {}", copy.display()));

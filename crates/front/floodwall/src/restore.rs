@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail, ensure};
 use floodwall_config::{CONFIG_FILE, Config};
 use floodwall_model::Role;
+use floodwall_node::ARCHIVE;
 
 use crate::backup::file::Reader;
 use crate::backup::{self, staging};
@@ -34,7 +35,13 @@ pub(crate) fn run(Args { dir, mut from }: Args) -> Result<()> {
             output::line(format!("Made {} again from the backup.", dir.display()))?;
         }
     }
-    let (config, _turn) = Config::load_to_change(&dir)?;
+    let (mut config, _turn) = Config::load_to_change(&dir)?;
+    if let (None, [waiting, ..]) = (&from, &staging::waiting(&dir)[..]) {
+        bail!(
+            "a backup waits in {}, and this would leave it unused; give --from FILE again, or delete every such folder",
+            waiting.display()
+        );
+    }
     if let Some((file, _)) = &file {
         ensure!(
             config.secrets().declaration()?.cluster == file.manifest.cluster,
@@ -58,10 +65,10 @@ pub(crate) fn run(Args { dir, mut from }: Args) -> Result<()> {
     }
     output::line(match (&file, from) {
         (Some((file, contents)), _) => {
-            for (node, _) in file.entries.iter().filter_map(|it| it.database()).filter(|it| config.node(it.0).is_err()) {
+            for (node, _) in file.entries.iter().filter_map(|it| it.database()).filter(|it| it.1 == ARCHIVE && config.node(it.0).is_err()) {
                 eprintln!("warning: this folder has no {node}, so its part of the backup is left out");
             }
-            let staged = staging::stage(&config, file, lineage)?;
+            let staged = staging::stage(&config, file, &contents.controller, lineage)?;
             let places = String::from_iter(staged.iter().map(|it| format!("\n  {}", it.display())));
             let moment = units::moment(contents.taken_at);
             format!("The cluster goes on from {moment}, with no drains. Its nodes take these up as they start:{places}")

@@ -18,6 +18,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::Error;
 use crate::keeper::{Input, Keeper};
+use crate::merging::Merge;
 use crate::minute::{Draft, Minute};
 use crate::queries::Queries;
 use crate::salvage::Salvage;
@@ -309,18 +310,18 @@ fn starts_in(epochs: Range<Epoch>) -> Result<impl Iterator<Item = Epoch>, &'stat
     if is_short { Ok(minutes_in(epochs)) } else { Err("the range is longer than a day") }
 }
 
-async fn reopen(disk: &Disk, corruption: Option<String>) -> Result<(Store, Contents), DiskError> {
-    if let Some(damage) = corruption {
-        disk.set_aside(store::NAME, &damage).await?;
+async fn reopen(disk: &Disk, is_suspect: bool) -> Result<(Store, Contents), DiskError> {
+    if is_suspect {
+        disk.set_aside_if_damaged(store::NAME).await?;
     }
     disk.load(store::NAME, store::FORMAT, Store::open).await
 }
 
 /// Opens the store for writing if it may try that, and failing that for reading.
 async fn open(keeper: &mut Keeper, disk: &Disk, may_write: bool) {
-    let corruption = keeper.take_corruption();
-    if may_write || corruption.is_some() {
-        match reopen(disk, corruption).await {
+    let is_suspect = keeper.take_suspicion();
+    if may_write || is_suspect {
+        match reopen(disk, is_suspect).await {
             Ok((store, contents)) => return keeper.handle_opened(store, contents, true),
             Err(error) => {
                 keeper.handle_failure(
@@ -376,6 +377,8 @@ async fn keep(
                 let damaged = disk.peek_aside(store::NAME).await;
                 keeper.salvage = damaged.map(|file| Salvage::new(file, clock.now()));
             }
+            let offers = disk.offers(store::NAME, store::FORMAT).await;
+            keeper.merges = Vec::from_iter(offers.into_iter().map(|it| Merge::new(it, clock.now())));
             if may_write {
                 next_open = clock.instant() + REOPEN;
             }

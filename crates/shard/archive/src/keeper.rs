@@ -18,6 +18,7 @@ use self::upkeep::SCRUB_INTERVAL;
 use crate::Error;
 use crate::agreement::{Action, Agreement, Voter};
 use crate::handle::{Late, Outlook};
+use crate::merging::Merge;
 use crate::minute::{Draft, Minute, span};
 use crate::pledges::{PLEDGED_FOR, Pledges};
 use crate::repair::{Repair, expiry, lacking};
@@ -75,6 +76,8 @@ pub(crate) struct Keeper {
     retention: Retention,
     /// The file that it has set aside, until all that is sound in it has been taken over.
     pub(crate) salvage: Option<Salvage>,
+    /// The same for the files that a restore has left.
+    pub(crate) merges: Vec<Merge>,
     agreements: BTreeMap<Epoch, Agreement>,
     outlook: Option<Outlook>,
     /// Saved minutes whose index is to be made again.
@@ -93,7 +96,7 @@ pub(crate) struct Keeper {
     caught_up: bool,
     is_overdue: bool,
     failure: Option<String>,
-    corruption: Option<String>,
+    is_suspect: bool,
     damaged: u64,
     outbox: VecDeque<(NodeName, Exchange)>,
     /// What it has told itself. That waits for the outbox, so that no sibling waits for this replica's disk.
@@ -120,6 +123,7 @@ impl Keeper {
             versions: Versions::default(),
             retention: Retention::default(),
             salvage: None,
+            merges: Vec::new(),
             agreements: BTreeMap::new(),
             outlook: None,
             unindexed: RangeSet::new(),
@@ -135,7 +139,7 @@ impl Keeper {
             caught_up: false,
             is_overdue: false,
             failure: None,
-            corruption: None,
+            is_suspect: false,
             damaged: 0,
             outbox: VecDeque::new(),
             own: VecDeque::new(),
@@ -212,13 +216,13 @@ impl Keeper {
     }
 
     pub(crate) fn fail(&mut self, error: &Error) {
-        self.corruption = error.is_corruption().then(|| error.to_string());
+        self.is_suspect |= error.may_be_corruption();
         self.handle_failure(error.to_string());
     }
 
-    /// Whether, and how, the file itself has proved bad, so that opening it again would not help.
-    pub(crate) fn take_corruption(&mut self) -> Option<String> {
-        self.corruption.take()
+    /// Whether the file itself may be bad, so that it is to be checked before it is opened again.
+    pub(crate) fn take_suspicion(&mut self) -> bool {
+        std::mem::take(&mut self.is_suspect)
     }
 
     /// Call it after each input and each tick, until there is nothing more. It may block on the disk.
@@ -464,7 +468,7 @@ impl Keeper {
         let is_earlier =
             |minutes: &std::ops::Range<Epoch>| Some(Time::start_of(minutes.start + 60)) <= self.started_at;
         self.store.is_some()
-            && self.salvage.is_none()
+            && self.taking_over_until().is_none()
             && has_heard_enough
             && self.elsewhere(|theirs| &theirs.saved, floor).is_empty()
             && self.superseded_elsewhere(floor).next().is_none()
@@ -512,8 +516,8 @@ impl Keeper {
             voted: self.voted().collect(),
             saved_elsewhere: self.elsewhere(|theirs| &theirs.saved, self.floor(time)),
             unsaved_elsewhere: self.elsewhere(|theirs| &theirs.unsaved, Epoch::MIN),
-            unknown: match &self.salvage {
-                Some(salvage) => Epoch::MIN..started.max(salvage.began_at.epoch()),
+            unknown: match self.taking_over_until() {
+                Some(until) => Epoch::MIN..started.max(until.epoch()),
                 None if self.has_heard_all() => 0..0,
                 None => self.reliable_before..started,
             },

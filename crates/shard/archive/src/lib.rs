@@ -8,6 +8,7 @@ mod examine;
 mod handle;
 mod index;
 mod keeper;
+mod merging;
 mod minute;
 mod outdated;
 mod owners;
@@ -44,10 +45,11 @@ enum Error {
 }
 
 impl Error {
-    /// Whether the file itself is bad. A disk that is full or failing may recover.
-    fn is_corruption(&self) -> bool {
+    /// Whether the file itself may be bad. A disk that is full or failing may recover.
+    fn may_be_corruption(&self) -> bool {
         use std::io::ErrorKind::{InvalidData, UnexpectedEof};
         match self {
+            Self::Disk(error) if floodwall_node::is_panic(error) => true,
             Self::Disk(redb::Error::Io(error)) => matches!(error.kind(), InvalidData | UnexpectedEof),
             Self::Disk(redb::Error::PreviousIo) | Self::Damaged => false,
             Self::Disk(_) => true,

@@ -5,13 +5,19 @@
 
 use floodwall_model::{Epoch, Time};
 use floodwall_node::{Leaf, Pages};
+use floodwall_wire::minutes::Retention;
 use redb::StorageBackend;
 
 use crate::minute::Minute;
 
+/// A step reads at most so many pages, or so many that hold something.
+const MOST_PAGES: usize = 8192;
+const MOST_FINDS: usize = 8;
+
 pub(crate) enum Find {
     Minute(Epoch, Vec<u8>),
     Superseded(Vec<Epoch>),
+    Retention(Retention),
 }
 
 pub(crate) struct Salvage {
@@ -29,8 +35,14 @@ impl Salvage {
         self.pages.is_done()
     }
 
-    /// What the next page holds. One that cannot be read holds nothing.
-    pub(crate) fn read_page(&mut self, is_wanted: impl Fn(Epoch) -> bool) -> Vec<Find> {
+    /// What the next pages hold.
+    pub(crate) fn step(&mut self, is_wanted: impl Fn(Epoch) -> bool) -> Vec<Find> {
+        let pages = (0..MOST_PAGES).map(|_| self.read_page(&is_wanted));
+        pages.filter(|finds| !finds.is_empty()).take(MOST_FINDS).flatten().collect()
+    }
+
+    /// One that cannot be read holds nothing.
+    fn read_page(&mut self, is_wanted: impl Fn(Epoch) -> bool) -> Vec<Find> {
         let Some(leaf) = self.pages.read_page() else { return Vec::new() };
         if let Some(starts) = starts_in(&leaf) {
             return vec![Find::Superseded(starts)];

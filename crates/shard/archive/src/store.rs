@@ -143,6 +143,8 @@ pub(crate) struct Contents {
     pub(crate) candidates: Vec<(Epoch, Candidate)>,
     /// The saved minutes that have an earlier release's index.
     pub(crate) unindexed: RangeSet<Epoch>,
+    /// It may hold minutes that the inventory does not list.
+    pub(crate) has_bad_heads: bool,
 }
 
 #[derive(Clone)]
@@ -211,6 +213,8 @@ impl Store {
                 if !matches!(unseal_extended::<Head, (Routing, u8)>(head.value()), Ok((_, (_, INDEX)))) {
                     contents.unindexed.insert(span(start.value()));
                 }
+            } else {
+                contents.has_bad_heads = true;
             }
         }
         for entry in transaction.open_table(SUPERSEDED).map_err(damage)?.iter()? {

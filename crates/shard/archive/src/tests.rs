@@ -226,7 +226,7 @@ fn a_file_that_proves_corrupt_in_use_is_given_up_and_one_on_a_full_disk_is_not()
     for (error, given_up) in [(redb::Error::Corrupted("a system table".into()), true), (full, false)] {
         let mut keeper = keeper(folder.path(), "a", Time(0));
         keeper.fail(&error.into());
-        assert_eq!((keeper.is_closed(), keeper.take_corruption().is_some()), (true, given_up));
+        assert_eq!((keeper.is_closed(), keeper.take_suspicion()), (true, given_up));
     }
 }
 

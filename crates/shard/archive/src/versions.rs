@@ -33,6 +33,10 @@ impl Versions {
         self.0.get(&start) == Some(&print(start, merit))
     }
 
+    pub(crate) fn agrees_with(&self, other: &Self, start: Epoch) -> bool {
+        self.0.get(&start) == other.0.get(&start)
+    }
+
     pub(crate) fn forget_before(&mut self, end: Epoch) {
         self.0 = self.0.split_off(&end);
     }

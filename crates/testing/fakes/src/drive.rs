@@ -119,6 +119,15 @@ impl Storage for Mount {
         Ok(Box::new(File { mount: self.clone(), name: name.to_owned(), content }))
     }
 
+    fn names(&self) -> Vec<String> {
+        Vec::from_iter(self.drive.lock().unwrap().synced.0.keys().filter(|it| !it.contains('.')).cloned())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.drive.lock().unwrap().synced.0.remove(name);
+        Ok(())
+    }
+
     fn set_aside(&self, name: &str) -> io::Result<()> {
         let files = &mut self.drive.lock().unwrap().synced.0;
         if let Some(content) = files.remove(name) {

@@ -1,5 +1,5 @@
 use floodwall_fakes::World;
-use floodwall_node::seam::Converter;
+use floodwall_node::seam::{Converter, Step};
 use floodwall_node::{DiskError, ReopeningDatabase};
 use redb::{Database, Durability, ReadableDatabase, ReadableTable, TableDefinition};
 
@@ -56,10 +56,23 @@ async fn an_older_format_that_opens_is_refused_by_its_own_version_afterwards() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_panic_in_the_use_of_a_database_is_taken_for_damage() {
-    let database = ReopeningDatabase::new(World::new(1, crate::members()).env("edge-1").disk, "test", 1);
-    assert!(database.write(|_| panic!("as redb may")).await.unwrap_err().is_damage());
+async fn a_panic_in_a_write_a_read_or_a_conversion_costs_a_sound_database_nothing() {
+    let world = World::new(1, crate::members());
+    let disk = world.env("edge-1").disk;
+    insert(&disk.open("test", 1).await.unwrap(), 1, Durability::Immediate);
+    let database = ReopeningDatabase::new(disk.clone(), "test", 1);
+    assert!(!database.write(|_| panic!("a bug")).await.unwrap_err().is_damage());
     database.write(|_| Ok(())).await.unwrap();
+    drop(database);
+    assert!(!disk.load::<()>("test", 1, |_| panic!("a bug")).await.unwrap_err().is_damage());
+    let steps: [fn(&str, u32) -> Option<Step>; 2] =
+        [|_, _| Some(|_| panic!("a bug")), |_, _| Some(|_| Err(redb::Error::Corrupted("a bug".into())))];
+    for step_for in steps {
+        let disk = disk.clone().with_converter(Converter { step_for, replay: |_, _| unreachable!() });
+        assert!(matches!(disk.load("test", 2, |_| Ok(())).await, Err(DiskError::Conversion { .. })));
+    }
+    assert!(!disk.set_aside_if_damaged("test").await.unwrap());
+    assert_eq!(keys_after_restart(&world).await, [1]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -152,10 +152,6 @@ pub(super) async fn add_token(
     if let Some(unknown) = named.find(|name| !plans.newest().customers.has_customer(name)) {
         return Err(Error::Refused(format!("no customer is named {unknown:?}")));
     }
-    let mut about = vec![role.name().to_owned()];
-    about.extend(customer.iter().map(|name| format!("only {name}")));
-    about.extend(groups.iter().map(|(group, grant)| format!("{group}={grant}")));
-    about.extend(expires_in_s.map(|seconds| format!("for {seconds} s")));
     let token = format!("{NAMED_PREFIX}{}", floodwall_keys::new_token());
     let record = floodwall_controller::Token {
         name: name.clone(),
@@ -166,7 +162,7 @@ pub(super) async fn add_token(
         terms: Terms { expires_at, customer: customer.clone(), groups: groups.clone() },
     };
     api.controller
-        .add_token(Deed::new(&actor, "add-token", format!("{name} ({})", about.join(", "))), record)
+        .add_token(Deed::new(&actor, "add-token", record.in_words(record.created_at)), record)
         .await?;
     Ok(Json(NewToken { name, role, token }))
 }

@@ -174,6 +174,6 @@ fn what_a_flood_added_to_an_operators_rule_stays_the_floods() {
 #[test]
 fn the_attack_records_that_a_restore_takes_over_are_converted_too() {
     for stamp in 1..=3 {
-        assert!(["attacks", "attacks-newer"].iter().all(|name| crate::step_for(name, stamp).is_some()));
+        assert!(crate::step_for("attacks", stamp).is_some());
     }
 }

@@ -41,9 +41,9 @@ impl Manifest {
     }
 }
 
-pub(crate) fn is_backup(path: &Path) -> bool {
+pub(crate) fn is_backup(file: &File) -> bool {
     let mut name = [0; MANIFEST.len()];
-    File::open(path).and_then(|mut file| file.read_exact(&mut name)).is_ok() && name == *MANIFEST.as_bytes()
+    file.read_exact_at(&mut name, 0).is_ok() && name == *MANIFEST.as_bytes()
 }
 
 struct Summed<W>(W, digest::Context);
@@ -89,7 +89,7 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    /// `file` must be empty.
+    /// `file` must be empty, and open for reading too.
     pub(crate) fn new(file: File, manifest: &Manifest) -> Result<Self> {
         let second = manifest.taken_at.epoch().unsigned_abs();
         let (mut writer, json) =
@@ -98,11 +98,17 @@ impl Writer {
         Ok(writer)
     }
 
-    pub(crate) fn add(&mut self, path: &Path, mode: u32, length: u64, bytes: impl Read) -> Result<()> {
+    pub(crate) fn add(&mut self, path: &Path, mode: u32, length: u64, bytes: impl Read) -> Result<Entry> {
         let mut bytes = BufReader::with_capacity(BUFFER, bytes).take(length);
         self.tar.append_data(&mut header(length, mode, self.second), path, &mut bytes)?;
         ensure!(bytes.limit() == 0, "{} ended early", path.display());
-        Ok(())
+        let start = self.tar.get_mut().0.stream_position()? - length.next_multiple_of(BLOCK);
+        Ok(Entry { path: path.into(), mode, start, length })
+    }
+
+    /// Reads back what has been added.
+    pub(crate) fn database(&self, entry: &Entry) -> io::Result<Box<dyn StorageBackend>> {
+        entry.within(&self.tar.get_ref().0)
     }
 
     /// If `add` fails, all that it has added is taken back.
@@ -140,6 +146,10 @@ impl Entry {
     pub(crate) fn database(&self) -> Option<(&str, &str)> {
         self.path.to_str()?.strip_prefix("data/")?.strip_suffix(".redb")?.split_once('/')
     }
+
+    fn within(&self, file: &File) -> io::Result<Box<dyn StorageBackend>> {
+        Ok(Box::new(Part { file: file.try_clone()?, start: self.start, length: self.length }))
+    }
 }
 
 /// A backup whose every byte is as it was written.
@@ -150,9 +160,9 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    pub(crate) fn open(path: &Path) -> Result<Self> {
-        let mut file = File::open(path)?;
-        ensure!(is_backup(path), "it is no backup, or its beginning is damaged");
+    pub(crate) fn new(mut file: File) -> Result<Self> {
+        file.rewind()?;
+        ensure!(is_backup(&file), "it is no backup, or its beginning is damaged");
         let length = file.metadata()?.len().saturating_sub(TAIL);
         let (mut summed, mut tail) = (Summed::new(io::sink()), Vec::new());
         let bytes = Progress::new("Checking its bytes", length).watch((&file).take(length));
@@ -190,7 +200,7 @@ impl Reader {
     }
 
     pub(crate) fn database(&self, entry: &Entry) -> io::Result<Box<dyn StorageBackend>> {
-        Ok(Box::new(Part { file: self.file.try_clone()?, start: entry.start, length: entry.length }))
+        entry.within(&self.file)
     }
 }
 
@@ -208,6 +218,9 @@ impl StorageBackend for Part {
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        if offset.saturating_add(out.len() as u64) > self.length {
+            return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+        }
         Ok(self.file.read_exact_at(out, self.start + offset)?)
     }
 
@@ -229,11 +242,13 @@ fn a_failed_attempt_leaves_no_trace_and_any_changed_lost_or_added_byte_is_refuse
     let file = tempfile::NamedTempFile::new().unwrap();
     let manifest = Manifest::new(Time(5000), "cluster".into());
     let mut writer = Writer::new(file.reopen().unwrap(), &manifest).unwrap();
-    writer.attempt(|it| it.add("data/a/raft.redb".as_ref(), 0o600, 9000, &[1; 5000][..])).unwrap_err();
-    writer.attempt(|it| it.add("data/b/raft.redb".as_ref(), 0o600, 3, &b"log"[..])).unwrap();
+    writer
+        .attempt(|it| it.add("data/a/raft.redb".as_ref(), 0o600, 9000, &[1; 5000][..]).map(drop))
+        .unwrap_err();
+    writer.attempt(|it| it.add("data/b/raft.redb".as_ref(), 0o600, 3, &b"log"[..]).map(drop)).unwrap();
     writer.finish().unwrap();
 
-    let reader = Reader::open(file.path()).unwrap();
+    let reader = Reader::new(file.reopen().unwrap()).unwrap();
     let [entry] = &reader.entries[..] else { panic!("{:?}", reader.entries) };
     assert_eq!((&reader.manifest, entry.database()), (&manifest, Some(("b", "raft"))));
     assert_eq!(io::read_to_string(reader.bytes(entry).unwrap()).unwrap(), "log");
@@ -247,7 +262,7 @@ fn a_failed_attempt_leaves_no_trace_and_any_changed_lost_or_added_byte_is_refuse
                 .write_all_at(&damaged, 0)
                 .and(file.as_file().set_len(damaged.len() as u64))
                 .unwrap();
-            assert!(Reader::open(file.path()).is_err(), "at {at}");
+            assert!(Reader::new(file.reopen().unwrap()).is_err(), "at {at}");
         }
     }
 }

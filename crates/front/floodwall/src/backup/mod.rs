@@ -1,11 +1,13 @@
 //! `floodwall backup`: writes a running cluster's backup to one file, or checks such a file.
 
 pub(crate) mod file;
+mod folder;
 pub(crate) mod progress;
 pub(crate) mod staging;
 mod take;
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -15,9 +17,12 @@ use floodwall_model::{Epoch, Time};
 use floodwall_node::ARCHIVE;
 use serde::Serialize;
 
-use self::file::Reader;
+use self::file::{Entry, Reader};
 use self::progress::Progress;
 use crate::{output, units};
+
+const LOG: &str = OF_A_CONTROLLER[0];
+const RECORDS: &str = OF_A_CONTROLLER[1];
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -41,7 +46,7 @@ pub(crate) struct Contents {
     pub(crate) taken_at: Time,
     version: String,
     bytes: u64,
-    /// The one whose rules, plans, audit log and attack records it has.
+    /// The one whose rules, plans and audit log it has.
     pub(crate) controller: String,
     /// How many saved minutes it has from each of these replicas.
     minutes: BTreeMap<String, usize>,
@@ -59,7 +64,7 @@ pub(crate) fn run(Args { dir, output, verify, json }: Args) -> Result<()> {
             "{path} is a sound backup as of {moment}, of {size:.1} MB, by floodwall {version}."
         ))?;
         output::line(format!(
-            "  the cluster's folder\n  rules, plans, audit log and attack records from {controller}"
+            "  the cluster's folder\n  rules, plans and audit log from {controller}, and attack records"
         ))?;
         minutes
             .iter()
@@ -69,34 +74,46 @@ pub(crate) fn run(Args { dir, output, verify, json }: Args) -> Result<()> {
 
 /// Fails unless the file is as it was written, and this program can read all of every database in it.
 pub(crate) fn open(path: &Path) -> Result<(Reader, Contents)> {
-    let opened = Reader::open(path).and_then(|reader| Ok((examine(&reader)?, reader)));
-    opened
-        .map(|(contents, reader)| (reader, contents))
-        .with_context(|| format!("cannot use {}", path.display()))
+    let open = || {
+        let (backup, mut findings) = (Reader::new(File::open(path)?)?, Findings::default());
+        backup.entries.iter().try_for_each(|entry| findings.examine(entry, backup.database(entry)?))?;
+        findings.of(&backup).map(|contents| (backup, contents))
+    };
+    open().with_context(|| format!("cannot use {}", path.display()))
 }
 
-fn examine(backup: &Reader) -> Result<Contents> {
-    let (mut minutes, mut controller) = (BTreeMap::new(), None);
-    for (entry, (node, name)) in backup.entries.iter().filter_map(|entry| Some((entry, entry.database()?))) {
-        let starts = saved_minutes(name, backup.database(entry)?, Some(node))
-            .context(entry.path.display().to_string())?;
+/// The databases of a backup that have been found sound.
+#[derive(Default)]
+struct Findings {
+    controller: Option<String>,
+    minutes: BTreeMap<String, usize>,
+}
+
+impl Findings {
+    fn examine(&mut self, entry: &Entry, file: Box<dyn redb::StorageBackend>) -> Result<()> {
+        let Some((node, name)) = entry.database() else { return Ok(()) };
+        let starts = saved_minutes(name, file, Some(node)).context(entry.path.display().to_string())?;
         if name == ARCHIVE {
-            minutes.insert(node.into(), starts.len());
-        } else if name == OF_A_CONTROLLER[0] {
-            controller = Some(node.into());
+            self.minutes.insert(node.into(), starts.len());
+        } else if name == LOG {
+            self.controller = Some(node.into());
         }
+        Ok(())
     }
-    ensure!(
-        backup.entries.iter().any(|entry| entry.path == Path::new(CONFIG_FILE)),
-        "it has no {CONFIG_FILE}"
-    );
-    Ok(Contents {
-        taken_at: backup.manifest.taken_at,
-        version: backup.manifest.version.clone(),
-        bytes: backup.entries.iter().map(|entry| entry.length).sum(),
-        controller: controller.context("it has no controller's log")?,
-        minutes,
-    })
+
+    fn of(self, backup: &Reader) -> Result<Contents> {
+        ensure!(
+            backup.entries.iter().any(|entry| entry.path == Path::new(CONFIG_FILE)),
+            "it has no {CONFIG_FILE}"
+        );
+        Ok(Contents {
+            taken_at: backup.manifest.taken_at,
+            version: backup.manifest.version.clone(),
+            bytes: backup.entries.iter().map(|entry| entry.length).sum(),
+            controller: self.controller.context("it has no controller's log")?,
+            minutes: self.minutes,
+        })
+    }
 }
 
 /// Opens a database, and gives its minutes if it is an archive. Given the name of its node, it checks every page and every minute.

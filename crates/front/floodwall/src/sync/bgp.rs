@@ -3,7 +3,7 @@
 //! Each round sends only what is new and what is gone, so it undoes no other writer's change.
 
 use std::collections::BTreeSet;
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -59,8 +59,7 @@ fn round(args: &Args, api: SocketAddr, warnings: &mut BTreeSet<String>) -> Resul
     });
     absences.handle_look(missing, lost.is_empty(), Time(jiff::Timestamp::now().as_millisecond()));
     if !args.dry_run {
-        save(&absences, &args.cluster.dir, &path)
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        save(&absences, &path).with_context(|| format!("cannot write {}", path.display()))?;
     }
 
     let mut send = |gone: BTreeSet<IpNet>| -> Result<()> {
@@ -108,9 +107,6 @@ fn load(path: &Path) -> Result<Absences> {
     }
 }
 
-fn save(absences: &Absences, folder: &Path, path: &Path) -> Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    file.write_all(&serde_json::to_vec(absences)?)?;
-    file.as_file().sync_all()?;
-    Ok(file.persist(path).map(drop)?)
+fn save(absences: &Absences, path: &Path) -> Result<()> {
+    Ok(floodwall_config::write_public(path, &serde_json::to_string(absences)?)?)
 }

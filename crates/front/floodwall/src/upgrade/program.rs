@@ -5,10 +5,12 @@ use std::io::{self, BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use floodwall_node::{ARCHIVE, Disk};
+use floodwall_node::{ARCHIVE, Disk, OFFER};
+use floodwall_process::Handover;
 use floodwall_wire::upgrade::{Installed, Order, Release, Verdict};
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
@@ -24,6 +26,7 @@ const LONGEST_REASON: usize = 1000;
 
 pub(crate) struct Program {
     pub(crate) path: PathBuf,
+    pub(crate) handover: Arc<Handover>,
     pub(crate) dir: PathBuf,
     pub(crate) node: String,
     pub(crate) data_dir: PathBuf,
@@ -78,8 +81,13 @@ impl Program {
         let has_archive = has_archive.context("cannot copy its databases for the trial")?;
         let stamp = floodwall_convert::stamp_of(ARCHIVE).filter(|_| has_archive);
         let stamps = stamp.map(|stamp| (ARCHIVE.into(), stamp)).into_iter().collect();
-        let question =
-            Question { dir: self.dir.clone(), node: self.node.clone(), copies: copies.into(), stamps };
+        let question = Question {
+            dir: self.dir.clone(),
+            node: self.node.clone(),
+            copies: copies.into(),
+            stamps,
+            listening: Some(self.handover.addresses()),
+        };
 
         let (path, mut command) = (self.path.display(), Command::new(&self.path));
         command
@@ -120,7 +128,7 @@ fn copy(disk: &Disk, from: &Path, to: &Path, mut room: u64) -> io::Result<bool> 
     drop(fs::remove_dir_all(to));
     fs::create_dir(to)?;
     let names = floodwall_process::databases(from)?;
-    for name in names.iter().filter(|name| *name != ARCHIVE) {
+    for name in names.iter().filter(|name| *name != ARCHIVE && !name.contains(OFFER)) {
         let (length, mut image) = disk.image(name)?;
         room = room.checked_sub(3 * length).ok_or(io::ErrorKind::StorageFull)?;
         io::copy(&mut image, &mut File::create(to.join(format!("{name}.redb")))?)?;

@@ -5,10 +5,12 @@
 //! files, and otherwise says why on standard error. It writes nothing outside the folder of copies.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::net::{SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use floodwall_config::Config;
+use anyhow::{Context, Result};
+use floodwall_config::{Config, Node};
 use floodwall_model::Role;
 use floodwall_wire::upgrade::Release;
 use serde::{Deserialize, Serialize};
@@ -24,16 +26,22 @@ pub(super) struct Question {
     pub(super) copies: PathBuf,
     /// The stamps of those that are too large to copy.
     pub(super) stamps: BTreeMap<String, u32>,
+    /// The addresses of the sockets that it will hand over. 0.8.0 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) listening: Option<Vec<SocketAddr>>,
 }
 
 pub(crate) fn run() -> Result<()> {
     output::line(serde_json::to_string(&Release::own())?)?;
-    let Question { dir, node, copies, stamps } = serde_json::from_reader(std::io::stdin())?;
+    let Question { dir, node, copies, stamps, listening } = serde_json::from_reader(std::io::stdin())?;
     // The node beside it is blocking floods.
     rustix::process::nice(10)?;
     let config = Config::load(&dir)?;
     let node = config.node(&node)?;
-    config.secrets().credentials(node)?.check()?;
+    let credentials = config.secrets().credentials(node)?;
+    credentials.check()?;
+    floodwall_process::check_holder(&node.member(), &credentials)?;
+    try_addresses(node, listening.as_deref())?;
     crate::run::token_digests(&config, node)?;
     match node.role {
         Role::Controller => drop(crate::run::files(&config)?),
@@ -42,6 +50,22 @@ pub(crate) fn run() -> Result<()> {
     }
     stamps.iter().try_for_each(|(name, stamp)| floodwall_convert::check_stamp(name, *stamp))?;
     try_out(&copies)
+}
+
+/// Fails unless the node has each of its sockets already, or could bind it now.
+fn try_addresses(node: &Node, listening: Option<&[SocketAddr]>) -> Result<()> {
+    let streams = [Some(node.http_listen()), node.peer_listen()].into_iter().flatten();
+    let streams = streams.map(|address| (address, floodwall_process::listen(address).map(drop)));
+    let flows = node.flows_listen().map(|address| (address, UdpSocket::bind(address).map(drop)));
+    for (address, bound) in streams.chain(flows) {
+        let may_be_own = listening.is_none_or(|all| all.iter().any(|it| it.port() == address.port()));
+        let is_held = listening.is_some_and(|all| all.contains(&address));
+        match bound {
+            Err(error) if is_held || (may_be_own && error.kind() == ErrorKind::AddrInUse) => {}
+            bound => bound.with_context(|| format!("cannot listen on {address}"))?,
+        }
+    }
+    Ok(())
 }
 
 /// Fails unless this program can open every database in a folder that no node uses. They may be converted.

@@ -59,6 +59,39 @@ async fn two_damaged_files_and_an_empty_disk_lose_no_minute_that_has_a_sound_cop
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replica_merges_all_that_is_sound_in_the_files_that_a_restore_leaves_it() {
+    let mut shard = Shard::start().await;
+    let first = shard.run_into_next_minute(3 * 60 + 10).await;
+    let minutes_of =
+        |shard: &Shard, name| shard.world.disk_image(name).files().find(|it| it.0 == "minutes").unwrap().1;
+    let older = minutes_of(&shard, "a");
+    shard.run(9.0 * 60.0).await;
+    REPLICAS.into_iter().for_each(|name| shard.kill(name));
+    spoil(&shard, "b", |_, page| holds(page, first));
+    spoil(&shard, "c", |number, page| number == 0 || holds(page, first) || holds(page, first + 300));
+    let files = [
+        ("minutes", older),
+        ("minutes-newer-1", minutes_of(&shard, "b")),
+        ("minutes-newer-2", minutes_of(&shard, "c")),
+    ];
+    let mut disk = DiskImage::default();
+    files.iter().for_each(|(name, file)| disk.insert(name, file));
+    disk.insert("minutes-newer-3", b"no database");
+    ["b", "c"].into_iter().for_each(|name| shard.world.restore_disk(name, DiskImage::default()));
+    shard.world.restore_disk("a", disk);
+    let minutes = Vec::from_iter((first..first + 12 * 60).step_by(60));
+    recover(&mut shard, &minutes).await;
+    for replica in REPLICAS {
+        for start in &minutes {
+            let part = shard.part(replica, minute_of(*start)).await;
+            assert_eq!((part.saved, packets(&part)), (true, 60 * BACKGROUND));
+        }
+    }
+    let disk = shard.world.disk_image("a");
+    assert!(disk.files().all(|(name, _)| !name.contains("newer") || name.ends_with(".damaged")));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_minute_stays_superseded_when_every_file_is_damaged() {
     let mut shard = Shard::start().await;
     let start = shard.run_into_next_minute(140).await;

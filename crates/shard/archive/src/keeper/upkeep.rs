@@ -21,9 +21,6 @@ const STORE_AFTER: Duration = Duration::from_secs(10);
 const MAX_DELETION: Epoch = 3600;
 /// The most minutes whose index is made again in one transaction.
 const MAX_REINDEXED: usize = 16;
-/// A file that was set aside is read in steps of at most so many pages, or so many that hold something.
-const MAX_SALVAGED_PAGES: usize = 8192;
-const MAX_SALVAGED: usize = 8;
 
 impl Keeper {
     pub(super) fn maintain(&mut self, now: Instant, time: Time) {
@@ -35,6 +32,7 @@ impl Keeper {
             self.reindex();
             self.check_against_plans();
             self.salvage();
+            self.merge(floor);
         }
         if now < self.next_inventory {
             return;
@@ -47,7 +45,7 @@ impl Keeper {
             self.inventory.retention = retention;
         }
         // An inventory also says what a replica lacks.
-        if self.salvage.is_none() {
+        if self.taking_over_until().is_none() {
             let digest = self.versions.digest(&self.inventory.saved);
             self.tell_siblings(&Exchange::Inventory(Inventory {
                 retention,
@@ -101,17 +99,32 @@ impl Keeper {
         let Some(salvage) = &mut self.salvage else { return };
         // If every replica's file is damaged, the last minutes may have been saved again meanwhile.
         let recent = salvage.began_at.epoch() - 60 * MAX_UNSAVED as Epoch;
-        let pages = (0..MAX_SALVAGED_PAGES)
-            .map(|_| salvage.read_page(|start| start >= recent || !self.inventory.saved.contains(&start)));
-        let finds: Vec<_> = pages.filter(|finds| !finds.is_empty()).take(MAX_SALVAGED).flatten().collect();
+        let finds = salvage.step(|start| start >= recent || !self.inventory.saved.contains(&start));
+        self.take_over(finds);
+        // After a failed write it starts over, as the store is opened again.
+        self.salvage.take_if(|salvage| salvage.is_done() && self.is_writable);
+    }
+
+    fn merge(&mut self, floor: Epoch) {
+        let Some(merge) = self.merges.last_mut() else { return };
+        let finds = merge.step(&self.versions, floor, |start| !self.inventory.saved.contains(&start));
+        self.take_over(finds);
+        self.merges.pop_if(|merge| self.is_writable && merge.end_if_done());
+    }
+
+    fn take_over(&mut self, finds: Vec<Find>) {
         for find in finds {
             match find {
                 Find::Minute(start, value) => self.save(start, &value),
                 Find::Superseded(starts) => self.supersede(starts),
+                Find::Retention(retention) => self.retention = self.retention.max(retention),
             }
         }
-        // After a failed write it starts over, as the store is opened again.
-        self.salvage.take_if(|salvage| salvage.is_done() && self.is_writable);
+    }
+
+    /// While it reads other files, a time after which those have no minute.
+    pub(super) fn taking_over_until(&self) -> Option<Time> {
+        self.salvage.iter().map(|it| it.began_at).chain(self.merges.iter().map(|it| it.began_at)).max()
     }
 
     fn greet(&mut self, now: Instant) {
