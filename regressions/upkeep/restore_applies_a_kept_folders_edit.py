@@ -16,4 +16,4 @@ with Machines() as cluster:
     time.sleep(10)
     say(diff := cluster.must("plan", "diff"))
     limit = re.search(r"acme,.*,(\w+)", cluster.must("plan", "show"))[1]
-    finish(limit == "200k" and f"{int(not CONTROL)} changed" in diff, f"acme's limit is {limit} after the restore")
+    finish(limit == "200k" and ("0 changed" if CONTROL else "200k -> 20k") in diff, f"acme's limit is {limit} after the restore")

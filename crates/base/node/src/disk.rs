@@ -313,6 +313,11 @@ impl Disk {
         })
     }
 
+    /// See [`Storage::unsynced`]. Blocks.
+    pub fn unsynced(&self, name: &str) -> std::io::Result<Box<dyn StorageBackend>> {
+        self.storage.unsynced(name)
+    }
+
     /// Starts work on a file that is never synced. See [`Storage::unsynced`].
     pub fn with_unsynced<T: Send + 'static>(
         &self,

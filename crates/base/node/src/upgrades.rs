@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -49,6 +50,7 @@ struct Shared {
     refused: Mutex<BTreeMap<NodeName, (Release, Instant)>>,
     inherited: Notes,
     left: Mutex<Notes>,
+    is_changing: AtomicBool,
 }
 
 #[derive(Clone, Default)]
@@ -86,6 +88,15 @@ impl Upgrades {
         let all = self.0.refused.lock().unwrap();
         let recent = all.iter().filter(|(_, (_, at))| at.elapsed() < REFUSED_SHOWN_FOR);
         recent.map(|(name, (release, _))| (name.clone(), release.clone())).collect()
+    }
+
+    /// Says that the node stops only to execute the next program, as all the others do now.
+    pub fn begin_change(&self) {
+        self.0.is_changing.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_changing(&self) -> bool {
+        self.0.is_changing.load(Ordering::Relaxed)
     }
 
     pub fn leave(&self, name: &str, note: impl Serialize) {

@@ -1,16 +1,19 @@
 //! Decides what to read back at the start, and when to write. One write runs at a time, off the event loop.
 
+use std::collections::BTreeSet;
 use std::pin::Pin;
 use std::time::Duration;
 
 use floodwall_exporters::Roster;
 use floodwall_model::{Instant, Time};
-use floodwall_node::{Disk, DiskError};
+use floodwall_node::{Disk, DiskError, Frame};
 use floodwall_wire::Message;
+use floodwall_wire::delta::Delta;
 
 use crate::collector::{Collector, Learned};
 use crate::intake::Moment;
-use crate::outbox::{Outbox, SpoolChanges};
+use crate::outbox::{DeltaId, Outbox, SpoolChanges};
+use crate::splitting::split;
 use crate::store::{Saved, Store};
 
 const BETWEEN_WRITES: Duration = Duration::from_millis(250);
@@ -19,6 +22,8 @@ const AFTER_FAILURE: Duration = Duration::from_secs(5);
 const LEARNED_LASTS_MS: i64 = 3_600_000;
 /// They are saved this often even if unchanged, to show that they are current.
 const LEARNED_RENEWED_MS: i64 = 10_000;
+/// No replica takes a message of this length from a collector.
+const LONGEST_SENT: usize = 16 << 20;
 
 type Write = Pin<Box<dyn Future<Output = Result<Store, DiskError>> + Send>>;
 
@@ -49,16 +54,28 @@ impl Saver {
             }
         };
         outbox.restore_saved(saved.minutes);
+        let ids = BTreeSet::from_iter(saved.spool.iter().map(|(id, _)| *id));
         for (id, frame) in saved.spool {
-            let age = match frame.decode() {
+            let is_last = ids.range(id..=DeltaId { sequence: u64::MAX, ..id }).nth(1).is_none();
+            let mut frames = vec![frame];
+            let age = match frames[0].decode() {
                 Ok(Message::Delta(delta))
                     if (delta.incarnation, delta.sequence) == (id.incarnation, id.sequence) =>
                 {
-                    now.time.ms_since(delta.read_at).max(0)
+                    let age = now.time.ms_since(delta.read_at).max(0);
+                    // 0.8.0 could end a stream with a delta that is too long to send.
+                    if is_last && frames[0].0.len() >= LONGEST_SENT {
+                        let parts = split(Delta::clone(&delta)).into_iter();
+                        frames = Vec::from_iter(parts.map(|it| Frame::new(&Message::Delta(it.into()))));
+                    }
+                    age
                 }
                 _ => i64::MAX,
             };
-            outbox.restore(id, frame, Instant(now.instant.0.saturating_sub(age.saturating_mul(1000))));
+            let made = Instant(now.instant.0.saturating_sub(age.saturating_mul(1000)));
+            for (sequence, frame) in (id.sequence..).zip(frames) {
+                outbox.restore(DeltaId { sequence, ..id }, frame, made);
+            }
         }
         outbox.enforce_bounds(now.instant);
 

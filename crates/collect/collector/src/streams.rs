@@ -12,6 +12,8 @@ use floodwall_wire::delta::{Attribution, Close, Delta, Incarnation};
 use floodwall_wire::dual::{Exports, Folded, Parcel, Source};
 use floodwall_wire::gap::Gap;
 
+use crate::splitting::split;
+
 /// How many closed windows' totals are kept. A sketch for an older window goes without a new close.
 const CLOSED_WINDOWS_KEPT: Epoch = 600;
 
@@ -148,14 +150,14 @@ impl Streams {
         }
     }
 
-    /// A delta for each shard.
+    /// At least one delta for each shard.
     pub(crate) fn take_deltas(
         &mut self,
         progress: Progress,
         groups: &[(Source, Option<Source>)],
     ) -> Vec<(ShardId, Delta)> {
         let newest_close = self.shards.values().filter_map(|stream| stream.closes.last().copied()).max();
-        let deltas = self.shards.iter_mut().map(|(&shard, stream)| {
+        let deltas = self.shards.iter_mut().flat_map(|(&shard, stream)| {
             let close = |epoch| {
                 let window = &self.windows[&epoch];
                 let total = window.totals.get(&shard).copied().unwrap_or_default();
@@ -168,10 +170,9 @@ impl Streams {
                     precision_ms: window.precision_ms,
                 }
             };
-            stream.sequence += 1;
             let delta = Delta {
                 incarnation: self.incarnation,
-                sequence: stream.sequence - 1,
+                sequence: stream.sequence,
                 kept: Default::default(),
                 read_at: progress.read_at,
                 first_window: self.first_window,
@@ -185,7 +186,9 @@ impl Streams {
                 attributions: std::mem::take(&mut stream.attributions),
                 groups: groups.to_vec(),
             };
-            (shard, delta)
+            let parts = split(delta);
+            stream.sequence += parts.len() as u64;
+            parts.into_iter().map(move |delta| (shard, delta))
         });
         let deltas = deltas.collect();
         self.outlook.clear();

@@ -88,8 +88,9 @@ impl Counting<'_> {
     }
 
     /// Takes an alarm whose clues have been searched.
-    pub(crate) fn pass(&mut self, from: &NodeName, alarm: Alarm, now: Now) -> Searched {
+    pub(crate) fn pass(&mut self, from: &NodeName, mut alarm: Alarm, now: Now) -> Searched {
         let collector = self.streams.id(from);
+        alarm.drop_repeats(self.streams.first_alarm(collector, alarm.sequence));
         self.metrics.too_late_records.inc_by(alarm.lacks.too_late.into());
         self.metrics.signs.inc_by(alarm.sign_count() as u64);
         self.metrics.sums.inc_by(alarm.sum_count() as u64);
@@ -106,6 +107,9 @@ impl Counting<'_> {
             return;
         }
         self.metrics.deltas.inc();
+        if delta.kept.has_earlier || read_at.epoch() < self.started {
+            self.arbiter.gathering.handle_replay();
+        }
         delta.kept.since.into_iter().for_each(|since| self.windows.expect_from(since.epoch(), now));
         if now.instant - now.instant_of(read_at) > SILENCE {
             self.intake.resent_at = now.instant;

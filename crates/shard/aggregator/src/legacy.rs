@@ -1,8 +1,8 @@
-//! The windows that a retired collector has fed, kept on disk until their minute is saved.
+//! The windows that no collector may be there to send again, kept on disk until their minute is saved.
 //!
 //! After a restart of all replicas, the collectors send the counts of the unsaved minutes again, but a retired one never
-//! returns. So a replica writes such windows as it would hand them to a sibling, and takes them back in the same way at its
-//! start. A replica whose disk fails says so and goes on without.
+//! returns, and one that has stopped may return too late. So a replica writes such windows as it would hand them to a sibling, and
+//! takes them back in the same way at its start. A replica whose disk fails says so and goes on without.
 
 use std::collections::BTreeMap;
 
@@ -61,12 +61,31 @@ impl Legacy {
         let is_new = |(epoch, version): &(Epoch, u64)| self.written.get(epoch) != Some(&Some(*version));
         let new = Vec::from_iter(replica.unrepeatable_windows(now).filter(is_new).take(AT_ONCE));
         self.write = (has_forgotten || !new.is_empty()).then(|| {
-            self.written.extend(new.iter().map(|(epoch, version)| (*epoch, Some(*version))));
-            let new =
-                Vec::from_iter(new.iter().filter_map(|(epoch, _)| Some((*epoch, replica.export(*epoch)?))));
-            let (kept, lineage) = (Vec::from_iter(self.written.keys().copied()), self.lineage);
-            self.file.write(move |database| write(database, &new, &kept, lineage))
+            let job = self.job(replica, &new);
+            self.file.write(job)
         });
+    }
+
+    /// For a replica that stops. It blocks. In an upgrade, floods pass meanwhile, and the collectors are sure to return.
+    pub(crate) fn write_last(&mut self, replica: &mut Replica, is_upgrade: bool, now: Now) {
+        let is_new = |(epoch, version): &(Epoch, u64)| self.written.get(epoch) != Some(&Some(*version));
+        let new = Vec::from_iter(replica.windows_to_leave(!is_upgrade, now).filter(is_new));
+        let job = self.job(replica, &new);
+        if let Some(Err(error)) = (!new.is_empty()).then(|| self.file.write_last(job)) {
+            tracing::error!(?error, "cannot keep the windows whose minutes are not saved yet");
+        }
+    }
+
+    /// What writes some more windows, and deletes those that have been forgotten.
+    fn job(
+        &mut self,
+        replica: &mut Replica,
+        new: &[(Epoch, u64)],
+    ) -> impl FnOnce(&Database) -> Result<(), redb::Error> + use<> {
+        self.written.extend(new.iter().map(|(epoch, version)| (*epoch, Some(*version))));
+        let new = Vec::from_iter(new.iter().filter_map(|(epoch, _)| Some((*epoch, replica.export(*epoch)?))));
+        let (kept, lineage) = (Vec::from_iter(self.written.keys().copied()), self.lineage);
+        move |database| write(database, &new, &kept, lineage)
     }
 }
 

@@ -32,6 +32,8 @@ const MAX_RANGES: usize = 1024;
 const MOST_DEAD: usize = 16;
 /// A collector that has seen no nearer to the present than this has a slow exporter.
 const SLOW_EXPORT_MS: i64 = 1500;
+/// A flow comes within so many seconds of the time for which its exporter may hold it.
+const OWED_MARGIN: Epoch = 3;
 /// Past so many sources at one collector, their exporters are learned afresh.
 const MOST_SOURCES: usize = 1 << 16;
 
@@ -110,6 +112,7 @@ struct Collector {
     /// It has let go of the deltas from before this minute.
     kept_from: Epoch,
     awaited: Vec<Awaited>,
+    first_alarm: Option<u32>,
     exporters: BTreeMap<Source, IpAddr>,
 }
 
@@ -135,6 +138,7 @@ impl Streams {
             has_earlier: false,
             kept_from: Epoch::MIN,
             awaited,
+            first_alarm: None,
             exporters: BTreeMap::new(),
         });
         id
@@ -155,6 +159,11 @@ impl Streams {
 
     pub(crate) fn set_awaited(&mut self, id: CollectorId, awaited: Vec<Awaited>) {
         self.collectors[usize::from(id)].awaited = awaited;
+    }
+
+    /// The sequence number of the first alarm that this replica had from it, which may be this one.
+    pub(crate) fn first_alarm(&mut self, id: CollectorId, sequence: u32) -> u32 {
+        *self.collectors[usize::from(id)].first_alarm.get_or_insert(sequence)
     }
 
     pub(crate) fn exporter_of(&self, id: CollectorId, source: Source) -> Option<IpAddr> {
@@ -313,6 +322,18 @@ impl Streams {
     pub(crate) fn had_slow_exporters(&self, id: CollectorId, epoch: Epoch, at: Instant) -> bool {
         let newest = self.live(id, at).max_by_key(|stream| stream.current_at);
         newest.is_some_and(|stream| stream.first_window <= epoch && stream.has_slow_exporters())
+    }
+
+    /// Whether a collector's slow exporters have yet to report on a window, by its last word. That holds through its restart,
+    /// though its next life will never close the window.
+    pub(crate) fn is_owed_flows(&self, id: CollectorId, epoch: Epoch, now: Instant) -> bool {
+        let collector = &self.collectors[usize::from(id)];
+        let owes = |it: &Awaited| {
+            let is_due = |read_at: Time| read_at.epoch() > epoch + it.lag + OWED_MARGIN;
+            it.lag > 1 && it.from <= epoch && !collector.streams.values().any(|stream| is_due(stream.read_at))
+        };
+        collector.heard.is_some_and(|[_, last]| now - last < LONG_SILENCE)
+            && collector.awaited.iter().any(owes)
     }
 
     pub(crate) fn why_unclosed(&self, id: CollectorId, epoch: Epoch, now: Instant) -> Unclosed {

@@ -31,7 +31,7 @@ pub use detector::{
 };
 use floodwall_model::{Time, subnet_of};
 use floodwall_wire::alarm::SLICE_MS;
-pub use forwarder::{Blocks, Forwarder, SavedPeriod};
+pub use forwarder::{Blocks, Forwarder, Heirloom, SavedPeriod};
 use ipnet::IpNet;
 pub use lookouts::Lookouts;
 

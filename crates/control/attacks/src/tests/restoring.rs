@@ -136,17 +136,33 @@ async fn only_an_operator_shortens_the_retention_and_not_a_restored_plan() {
 
 #[tokio::test(start_paused = true)]
 async fn the_only_copy_of_newer_records_is_merged_with_the_backups() {
+    merge_newer_records(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_sound_of_damaged_newer_records_is_merged_too() {
+    merge_newer_records(true).await;
+}
+
+async fn merge_newer_records(is_damaged: bool) {
     let mut cluster = Cluster::holding(1).await;
     let mut backup = cluster.back_up();
     cluster.restore(Default::default()).await;
     cluster.attacks(NAMES[0]).save(vec![throughout().get(1)]).await.unwrap();
     let (newer, replaced) = (cluster.records(NAMES[0]).await, cluster.back_up());
-    backup.insert(crate::newer::NAME, &replaced.files().find(|(name, _)| *name == store::NAME).unwrap().1);
+    let mut file = replaced.files().find(|(name, _)| *name == store::NAME).unwrap().1;
+    backup.insert("attacks-newer-a", b"no database");
+    // Without its first page a file cannot even be opened.
+    file[..4096 * usize::from(is_damaged)].fill(0);
+    backup.insert("attacks-newer-b", &file);
     cluster.restore(backup).await;
     sleep(Duration::from_secs(40)).await;
     for name in NAMES {
         let records = cluster.records(name).await;
-        assert!(records.len() == 2 && records.contains(&newer[0]), "{name}");
+        let is_newer =
+            |it: &crate::Record| it.head.id == newer[0].head.id && it.head.totals == newer[0].head.totals;
+        assert!(records.len() == 2 && records.iter().any(is_newer), "{name}");
+        assert!(is_damaged || records.contains(&newer[0]), "{name}");
     }
 }
 

@@ -113,7 +113,7 @@ impl Replica {
     pub fn outlook(&self, now: Now) -> Outlook {
         let is_held = |window: &Window| {
             let waits = |lack: &Lack| matches!(lack, Lack::Unclosed(_, Unclosed::Waiting));
-            window.status == Status::Open && window.lacks.iter().any(waits)
+            window.is_owed_flows || (window.status == Status::Open && window.lacks.iter().any(waits))
         };
         let mut held_open = self.unsettled_minutes();
         held_open.retain(|start| {

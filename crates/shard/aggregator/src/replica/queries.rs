@@ -90,6 +90,8 @@ impl Replica {
             Reply::Expired
         } else if unheard_may_hold {
             unavailable("only another replica can have that window")
+        } else if self.awaits_replay(minute_of(epoch), now) {
+            unavailable("the collectors have yet to send that window again")
         } else {
             Reply::NotFound
         }

@@ -63,6 +63,32 @@ impl Replica {
         windows.filter(is_wanted).map(|(epoch, window)| (*epoch, window.version))
     }
 
+    /// For a replica that stops: the unsaved windows that a collector which is away has fed. If the collectors `may_stop` too,
+    /// and not return in time, that is every settled one as well. Each has its version.
+    pub(crate) fn windows_to_leave(&self, may_stop: bool, now: Now) -> impl Iterator<Item = (Epoch, u64)> {
+        let is_wanted = move |(epoch, window): &(&Epoch, &Window)| {
+            let mut feeders = window.contributions.iter().map(|((id, _), _)| *id);
+            let is_orphan = feeders.any(|id| self.streams.is_silent(id, now.instant));
+            let is_settled = window.is_agreed() || (window.status == Status::Partial && !window.is_pending());
+            // A stored window that is complete counts as agreed.
+            let is_safe = is_settled || window.status != Status::Complete;
+            self.may_save(**epoch, now) && is_safe && (is_orphan || (may_stop && is_settled))
+        };
+        self.windows.ledgers.iter().filter(is_wanted).map(|(epoch, window)| (*epoch, window.version))
+    }
+
+    /// Lets the arbiter choose among copies only once it knows of them all, after every replica has restarted.
+    pub(super) fn gather_copies(&mut self, now: Now) {
+        let all = &self.collectors[&self.plans.at(now.time.epoch()).version];
+        let is_needed = !self.is_caught_up()
+            || self.earlier_minutes(now).any(|start| self.unwitnessed(start, now).next().is_some());
+        let may_connect = now.instant - self.started.instant < CONNECTS_WITHIN;
+        let lacks_some = all.iter().any(|id| !self.streams.is_current(*id, now.instant));
+        let gathering = &mut self.arbiter.gathering;
+        gathering.handle_beat(is_needed, may_connect, lacks_some, self.intake.resent_at, now.instant);
+        self.arbiter.replaying.extend(all.iter().filter(|_| gathering.is_on()));
+    }
+
     /// The recent minutes that need no deltas: they are saved, or this shard never had them.
     pub(super) fn minutes_done(&self, now: Now) -> RangeSet<Epoch> {
         let recent = (first_horizon(now)..now.time.epoch() - 59).step_by(60);

@@ -401,6 +401,13 @@ impl Shard {
         }
     }
 
+    /// Ends a replica in good order.
+    pub(crate) async fn stop(&mut self, name: &str) {
+        let (task, _) = self.replicas.remove(name).unwrap();
+        task.abort();
+        assert!(task.await.unwrap_err().is_cancelled());
+    }
+
     pub(crate) fn restart(&mut self, name: &'static str) {
         self.kill(name);
         let env = self.world.env(name);

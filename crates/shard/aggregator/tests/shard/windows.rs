@@ -3,7 +3,7 @@ use floodwall_wire::gap::{Gap, Reason};
 use floodwall_wire::query::Request::{Latest, MarkReplicated, Standing};
 use floodwall_wire::query::{Backing, Part, Reply, Request, Status};
 
-use crate::harness::{BACKGROUND, REPLICAS, ROUTER, Shard, packets, victim, window_of};
+use crate::harness::{BACKGROUND, REPLICAS, ROUTER, Shard, minute_of, packets, victim, window_of};
 
 pub(crate) async fn assert_complete(shard: &mut Shard, replica: &str, epochs: std::ops::Range<Epoch>) {
     for epoch in epochs {
@@ -268,6 +268,39 @@ async fn all_three_restart_at_once_and_show_no_window_silently_low() {
     assert_eq!(shard.ask("a", window_of(epoch - 4)).await, Reply::NotFound);
     assert_eq!(shard.part("a", window_of(epoch)).await.status, Status::Partial);
     assert_complete(&mut shard, "a", epoch + 2..epoch + 5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn windows_outlast_an_orderly_restart_of_all_three_though_no_collector_sends_them_again() {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(30).await;
+    for replica in REPLICAS {
+        shard.stop(replica).await;
+    }
+    REPLICAS.into_iter().for_each(|replica| shard.restart(replica));
+    shard.run(5.0).await;
+    assert_complete(&mut shard, "a", start..start + 25).await;
+    shard.run(45.0).await;
+    let minute = shard.part("b", minute_of(start)).await;
+    assert!(minute.saved && (55 * BACKGROUND..=60 * BACKGROUND).contains(&packets(&minute)), "{minute:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_minute_waits_for_the_flows_that_a_restarted_collectors_router_still_holds() {
+    let mut shard = Shard::start().await;
+    shard.collectors[0].wait = 60;
+    let start = shard.run_into_next_minute(65).await;
+    shard.collectors[0].running = false;
+    shard.run(5.0).await;
+    shard.restart_collector(0);
+    shard.collectors[0].lags = vec![(ROUTER, 60)];
+    shard.collectors[0].wait = 60;
+    shard.run(40.0).await;
+    assert!(!shard.part("a", minute_of(start)).await.saved);
+    shard.collectors[0].add_flow(Time::start_of(start + 50), Time::start_of(start + 60), 1000);
+    shard.run(25.0).await;
+    let minute = shard.part("a", minute_of(start)).await;
+    assert_eq!((minute.saved, minute.superseded, packets(&minute)), (true, false, 60 * BACKGROUND + 1000));
 }
 
 #[tokio::test(start_paused = true)]

@@ -133,6 +133,17 @@ impl Blocks {
         newest
     }
 
+    /// Those that a watch is likely to reach, oldest first.
+    pub(super) fn needed_ones(&self) -> impl Iterator<Item = &Block> {
+        self.all.range((self.first_held - self.first) as usize..).skip_while(|block| self.is_idle(block))
+    }
+
+    /// Forgets all the others.
+    pub(super) fn forget_idle(&mut self) {
+        let idle = self.all.iter().take_while(|block| self.is_idle(block)).count();
+        self.forget_before(self.first + idle as u64);
+    }
+
     /// Says that a watch may come to reach so far back.
     pub(super) fn need(&mut self, depth: Duration) {
         self.needed[0] = self.needed[0].max(depth);

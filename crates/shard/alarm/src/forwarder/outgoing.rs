@@ -29,6 +29,8 @@ pub(super) struct Outgoing {
     places: Vec<Vec<Option<u32>>>,
     pub(super) attributions: Attributions,
     pub(super) random: fastrand::Rng,
+    /// The sequence number from which its alarms count.
+    first_sequence: u32,
 }
 
 impl Outgoing {
@@ -42,6 +44,7 @@ impl Outgoing {
             places,
             attributions,
             random: fastrand::Rng::with_seed(seed),
+            first_sequence: seed as u32,
         }
     }
 
@@ -192,8 +195,10 @@ impl Outgoing {
             places.resize(self.runs.len(), None);
         }
         let place = *places[run as usize].get_or_insert_with(|| {
-            let (DatagramOrigin { source, rate, sieve, delay, slack, caution, thin, .. }, is_backfill) =
-                self.runs[run as usize];
+            let (
+                DatagramOrigin { source, rate, sieve, delay, slack, caution, thin, is_inherited, .. },
+                is_backfill,
+            ) = self.runs[run as usize];
             runs.push(Run {
                 source,
                 rate,
@@ -203,6 +208,7 @@ impl Outgoing {
                 caution,
                 thin,
                 is_backfill,
+                heir: is_inherited.then_some(self.first_sequence),
                 sums: Default::default(),
             });
             runs.len() as u32 - 1

@@ -210,6 +210,19 @@ impl<A: Address> Recent<A> {
     }
 }
 
+/// The body of a block with small and large records in many groups.
+pub(super) fn sample_body<A: Address>(host: impl Fn(u32) -> A) -> Vec<u8> {
+    let mut recent = Recent::new(Duration::MAX);
+    for nth in 1..64u8 {
+        let (host, amounts) = (host(u32::from(nth) * 0x0101_0101), [nth.into(), 1 << (nth / 2)]);
+        let (origin, lag, length, tag) = (nth.into(), (nth / 2).into(), (nth / 3).into(), Tag(nth));
+        recent.push(&Record { host, origin, amounts, lag, length, tag });
+    }
+    let (running, read_at, late) = Default::default();
+    recent.end_tick(&Tick { running, read_at, late, origins: [].into() });
+    recent.blocks.needed_ones().flat_map(|block| block.body.to_vec()).collect()
+}
+
 /// The group of a subnet's number, in a tick that has all groups.
 #[inline]
 fn finest_group(subnet: u64) -> usize {

@@ -3,9 +3,10 @@
 use floodwall_model::{Print, Sieve};
 use floodwall_wire::alarm::Tag;
 use floodwall_wire::dual::Source;
+use serde::{Deserialize, Serialize};
 
 /// What the records of a datagram have in common.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct DatagramOrigin {
     pub(super) source: Source,
     /// The number of its router.
@@ -24,6 +25,8 @@ pub(super) struct DatagramOrigin {
     pub(super) caution: [u8; 2],
     /// The packets in each, if they are thin flows. Otherwise zero.
     pub(super) thin: u8,
+    /// The program before this one read them.
+    pub(super) is_inherited: bool,
 }
 
 /// A sample, less its [`DatagramOrigin`].
