@@ -91,15 +91,16 @@ def upgrade(release):
 
         cluster.stop_all()
         cluster.program = old
-        cluster.start("controller-0", "enforcer-0")
-        if not until(lambda: all(process.poll() for process in cluster.processes.values()), 20):
+        # An enforcer's format is still that of 0.8.0.
+        cluster.start(*(converted := ["controller-0"] + ["enforcer-0"] * (release < "0.8.0")))
+        if not until(lambda: all(cluster.processes[name].poll() for name in converted), 20):
             wrong.append("the old program runs on converted folders")
         return [f"{release}: {loss}" for loss in wrong]
 
 
 def main():
     with ThreadPoolExecutor() as pool:
-        wrong = [loss for each in pool.map(upgrade, ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"]) for loss in each]
+        wrong = [loss for each in pool.map(upgrade, ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"]) for loss in each]
     return not wrong, "\n".join(wrong) or "nothing was lost from any release"
 
 
