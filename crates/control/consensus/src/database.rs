@@ -16,7 +16,7 @@ use crate::types::{Entry, LogId, SnapshotMeta, Vote, ballot, encode, position};
 
 pub(crate) const NAME: &str = "raft";
 /// Covers the commands and snapshots inside, too.
-pub(crate) const FORMAT: u32 = 4;
+pub(crate) const FORMAT: u32 = 5;
 
 const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 /// The latest [`Change`] of each kind that replaces a value.

@@ -4,8 +4,8 @@
 //! the transaction that gives it its new stamp. So a crash leaves it wholly old or wholly new, and the earlier release
 //! refuses it afterwards.
 //!
-//! [`frozen`], [`v060`] and [`v070`] have the released types, and [`to_v060`] and [`to_v070`] lead from each to the next. Those
-//! never change. The other modules build today's types from 0.7.0's, and whoever changes a stored type changes its step with it.
+//! [`frozen`], [`v060`], [`v070`] and [`v080`] have the released types, and [`to_v060`] and [`to_v070`] lead from each to the next.
+//! Those never change. The other modules build 0.8.0's types from 0.7.0's. Today's have the same bytes, and whoever changes that adds a step.
 
 // The type parameters that `fields!` makes are named after fields.
 #![allow(non_camel_case_types)]
@@ -28,6 +28,7 @@ mod to_v070;
 mod trial;
 mod v060;
 mod v070;
+mod v080;
 
 use floodwall_node::seam::{Converter, Step};
 use floodwall_node::{ARCHIVE, Env};
@@ -51,9 +52,10 @@ macro_rules! steps {
 fn step_for(name: &str, stamp: u32) -> Option<Step> {
     Some(match (name, stamp) {
         // Each release marks what it inherits once more.
-        ("raft", 1) => steps![to_v060::log::convert, log::convert, log::convert],
-        ("raft", 2) => steps![log::convert, log::convert],
-        ("raft", 3) => log::convert,
+        ("raft", 1) => steps![to_v060::log::convert, log::convert, log::convert, log::convert],
+        ("raft", 2) => steps![log::convert, log::convert, log::convert],
+        ("raft", 3) => steps![log::convert, log::convert],
+        ("raft", 4) => log::convert,
         ("plans", 2) => |it| plan::convert_cache(it, to_v060::plan::plan),
         ("plans", 3) => |it| plan::convert_cache(it, v070::model::Plan::clone),
         ("rules", 1) => steps![to_v060::enforcer::convert, to_v070::enforcer::convert, enforcer::convert],

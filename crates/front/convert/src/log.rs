@@ -4,6 +4,7 @@
 //! bytes. Raft settles which of them count, and [`replay`] says what those come to. See `journal/converter.md`.
 
 use bytes::Bytes;
+use floodwall_consensus::Machine;
 use redb::WriteTransaction;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -11,9 +12,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::tables::{Result, decode, encode, rewrite};
 use crate::to_v060::log as earlier;
-use crate::{to_v070, v060, v070};
+use crate::{to_v070, v060, v070, v080};
 
-/// A command or a snapshot of 0.6.0 or 0.7.0, which may have inherited it in turn.
+/// A command or a snapshot of 0.6.0 or later, which may have inherited it in turn.
 #[derive(Deserialize)]
 enum Stored<Own, Inherited> {
     Own(Own),
@@ -50,7 +51,15 @@ pub(crate) fn sealed(body: &[u8]) -> Vec<u8> {
 }
 
 pub(crate) fn replay(snapshot: Option<&[u8]>, commands: &[Bytes]) -> Result<Vec<u8>> {
-    Ok(encode(&crate::state::state(state_070(snapshot, commands)?)))
+    Ok(encode(&state_080(snapshot, commands)?))
+}
+
+fn state_080(snapshot: Option<&[u8]>, commands: &[Bytes]) -> Result<v080::controller::State> {
+    let inherit = |snapshot: Option<&[u8]>, all: &[Bytes]| state_070(snapshot, all).map(crate::state::state);
+    released_state(snapshot, commands, inherit, |state, mut command| {
+        state.prepare(&mut command);
+        state.apply(command);
+    })
 }
 
 pub(crate) fn state_070(snapshot: Option<&[u8]>, commands: &[Bytes]) -> Result<v070::controller::State> {

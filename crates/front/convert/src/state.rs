@@ -1,12 +1,10 @@
-//! Today's replicated state, from that of 0.7.0.
+//! The replicated state of 0.8.0, from that of 0.7.0.
 
 use std::collections::BTreeMap;
 
 use ciborium::Value;
-use floodwall_controller::stored::{Hearing, Outcome, State};
-use floodwall_controller::{Draft, Entry, Route};
+use floodwall_controller::{Draft, Route};
 use floodwall_model::{Plan, Plans};
-use floodwall_rules::Event;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +14,8 @@ use crate::to_v060::log::{unpack_config, with_edges};
 use crate::unchanged::{same, set, tree};
 use crate::v070::rules::{Ledger, Packed};
 use crate::v070::{controller as old, model};
+use crate::v080::controller::{Entry, Hearing, Outcome, State, Touched};
+use crate::v080::rules::Event;
 
 pub(crate) fn state(mut old: old::State) -> State {
     let forgotten = forgotten(&old);
@@ -62,7 +62,7 @@ fn revision(old::Revision { version, digest, at, by, route, rows, texts }: &old:
     let texts = texts
         .as_ref()
         .map(|it| fields! { loaded: it.0.clone(), revisions: floodwall_config::Revisions::default() });
-    let (amended, touched) = (None::<()>, floodwall_controller::Touched::All);
+    let (amended, touched) = (None::<()>, Touched::All);
     fields! { version: version, digest: digest, at: at, by: by, route: route, rows: rows, texts: texts, amended: amended, touched: touched }
 }
 
@@ -115,7 +115,7 @@ fn meaning(plan: Plan) -> u64 {
     Draft::new(plan.into(), Route::Start).meaning()
 }
 
-/// Leaves today's items in a page, whose bytes are then carried over as they are.
+/// Leaves 0.8.0's items in a page, whose bytes are then carried over as they are.
 fn repack<Old, New>(page: &mut Packed<Old>)
 where
     Old: Serialize + DeserializeOwned,

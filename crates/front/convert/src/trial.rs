@@ -16,7 +16,7 @@ const STAMPS: [(&str, u32); 11] = [
     ("legacy", 1),
     ("plans", 4),
     ("profile", 1),
-    ("raft", 4),
+    ("raft", 5),
     ("rosters", 2),
     ("rules", 4),
 ];

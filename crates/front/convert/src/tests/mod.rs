@@ -17,6 +17,7 @@ use crate::unchanged::same;
 
 mod v060;
 mod v070;
+mod v080;
 
 fn histories(packed: &[u8]) -> Vec<(Vec<Bytes>, Bytes)> {
     decode(&zstd::decode_all(packed).unwrap()).unwrap()
@@ -30,8 +31,14 @@ fn own_snapshot(state: &[u8]) -> Vec<u8> {
     [&encode(&false), state].concat()
 }
 
+/// Today's encoded state after a snapshot and commands as 0.8.0 inherited them.
+fn replay_inherited(snapshot: Option<&[u8]>, commands: &[Bytes]) -> Result<Vec<u8>, redb::Error> {
+    let snapshot = snapshot.map(|it| encode(&(true, Some(Bytes::copy_from_slice(it)), Vec::<Bytes>::new())));
+    crate::log::replay(snapshot.as_deref(), &flagged(true, commands))
+}
+
 fn todays_state(old: &frozen::State) -> State {
-    crate::state::state(to_v070::state::state(log::state(old)))
+    decode(&encode(&crate::state::state(to_v070::state::state(log::state(old))))).unwrap()
 }
 
 /// The first fields of an encoded state.

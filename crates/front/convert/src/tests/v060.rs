@@ -10,7 +10,7 @@ use crate::v060::rules::EventKind;
 /// As a controller that was upgraded straight from 0.6.0 has it.
 fn replay(snapshot: Option<&[u8]>, commands: &[Bytes]) -> Result<Vec<u8>> {
     let snapshot = snapshot.map(|it| encode(&(true, Some(it), Vec::<Bytes>::new())));
-    crate::log::replay(snapshot.as_deref(), &flagged(true, commands))
+    super::replay_inherited(snapshot.as_deref(), &flagged(true, commands))
 }
 
 #[test]

@@ -6,9 +6,9 @@ use redb::{ReadableTable, StorageBackend};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{flagged, histories, own_snapshot, parts};
+use super::{flagged, histories, own_snapshot, parts, replay_inherited as replay};
 use crate::attacks::Key;
-use crate::log::{replay, state_070};
+use crate::log::state_070;
 use crate::tables::{decode, encode, open};
 use crate::unchanged::same;
 use crate::v070::model::{Class, Volume};

@@ -1,0 +1,1 @@
+pub(crate) const LARGE: f64 = 9.5;
