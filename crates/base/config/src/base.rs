@@ -76,11 +76,6 @@ impl Config {
         self.move_base(digest)
     }
 
-    /// After a restore, the files may have edits that were never reloaded. With no base, they replace no plan by themselves.
-    pub(crate) fn forget_base(&mut self) -> Result<(), Error> {
-        self.move_base(NO_PLAN)
-    }
-
     pub(crate) fn move_base(&mut self, digest: u64) -> Result<(), Error> {
         write_base(&self.dir, Some(digest), "")?;
         _ = fs::remove_file(note_path(&self.dir));

@@ -113,7 +113,7 @@ impl Config {
     }
 
     /// Begins a lineage: a new authority, a new key for every node, and new tokens. It can be repeated if it is interrupted.
-    pub fn restore(&mut self, from: Option<&str>) -> Result<Lineage, Error> {
+    pub fn restore(&self, from: Option<&str>) -> Result<Lineage, Error> {
         self.refuse_bundle()?;
         if let Some(node) =
             from.map(|name| self.node(name)).transpose()?.filter(|it| it.role != Role::Controller)
@@ -124,7 +124,6 @@ impl Config {
         self.plan()?;
         // The backup's plan may ask for later keys than this folder knows of.
         let generation = self.next_generation(self.nodes())?;
-        self.forget_base()?;
         let lineage = self.secrets().begin_lineage(from.map(NodeName::from))?;
         self.secrets()
             .issue(&Vec::from_iter(self.nodes().map(|node| node.with_key_generation(generation))))?;

@@ -52,6 +52,15 @@ fn retirement(handle: &Handle) -> Option<String> {
     Some(format!("it retires {}; only `floodwall reload DIR` applies that", retired.name))
 }
 
+/// Objects to files that would change the rows or the policy as a restore begins. The folder may hold an edit that was never
+/// reloaded, and nobody has asked for it. Its machines may differ, since replacing those is a step of the restore.
+fn unasked_edit(in_force: &Plan, own: &Plan) -> Option<String> {
+    let is_edited = in_force.policy != own.policy || in_force.customers.rows() != own.customers.rows();
+    is_edited.then(|| {
+        "a restore puts the backup's plan in force; `floodwall plan DIR diff` shows what differs".into()
+    })
+}
+
 /// Returns once the controller has caught up and its files have had their say. Says whether they made a new plan.
 pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedTexts>) -> bool {
     let shared = &handle.0;
@@ -91,7 +100,13 @@ pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedText
     let (in_force, own) = (handle.registry(|it| it.newest().cloned()), shared.configured.clone());
     let removal =
         shared.disk.compute(move || LargeRemoval::between(&in_force?.customers, &own.customers)).await;
+    let (restored, own) = (
+        handle.registry(|it| it.newest().cloned()).filter(|_| handle.has_seen_restore()),
+        shared.configured.clone(),
+    );
+    let unasked = shared.disk.compute(move || unasked_edit(&*restored?, &own)).await;
     let objection = objection
+        .or(unasked)
         .or(removal.map(|it| format!("{it}; only `floodwall reload DIR --allow-removal` applies it")))
         .or_else(|| retirement(handle));
     if let Some(why) = &objection {

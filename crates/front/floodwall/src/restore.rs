@@ -35,7 +35,7 @@ pub(crate) fn run(Args { dir, mut from }: Args) -> Result<()> {
             output::line(format!("Made {} again from the backup.", dir.display()))?;
         }
     }
-    let (mut config, _turn) = Config::load_to_change(&dir)?;
+    let (config, _turn) = Config::load_to_change(&dir)?;
     if let (None, [waiting, ..]) = (&from, &staging::waiting(&dir)[..]) {
         bail!(
             "a backup waits in {}, and this would leave it unused; give --from FILE again, or delete every such folder",

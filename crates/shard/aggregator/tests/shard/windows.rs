@@ -557,7 +557,8 @@ async fn a_replica_that_resumes_does_not_wait_for_the_slow_exporters_of_a_collec
     shard.run(2.0).await;
     shard.world.processor("a").set_paused(true);
     shard.collectors[0].running = false;
-    shard.run(7.0).await;
+    // For ten seconds the collector may be restarting, and bring what its router still holds.
+    shard.run(11.0).await;
     shard.world.processor("a").set_paused(false);
     shard.run(0.5).await;
     assert_eq!(shard.part("a", window_of(epoch)).await.status, Status::Partial);
