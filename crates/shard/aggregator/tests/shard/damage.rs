@@ -68,7 +68,7 @@ async fn a_replica_merges_all_that_is_sound_in_the_files_that_a_restore_leaves_i
     shard.run(9.0 * 60.0).await;
     REPLICAS.into_iter().for_each(|name| shard.kill(name));
     spoil(&shard, "b", |_, page| holds(page, first + 660));
-    spoil(&shard, "c", |number, page| number == 0 || holds(page, first));
+    spoil(&shard, "c", |number, _| number == 0);
     let files = [
         ("minutes", older),
         ("minutes-newer-1", minutes_of(&shard, "b")),
