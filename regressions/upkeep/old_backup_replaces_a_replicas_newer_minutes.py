@@ -22,7 +22,7 @@ class Aged(Machines):
     def restart_at_pace(self, by):
         self.stop()
         self.origin, self.ahead, self.by = int(time.time()), self.now() + self.by - int(time.time()), by
-        self.env = dict(LD_PRELOAD=library, FAST_BY=str(by), FAST_ORIGIN=str(self.origin), FAST_AHEAD=str(self.ahead))
+        self.env = {"LD_PRELOAD": library, "FAST_BY": str(by), "FAST_ORIGIN": str(self.origin), "FAST_AHEAD": str(self.ahead)}
         self.start(*(name for name in self.nodes if by == 1 or name != "enforcer-0"))
 
     def minutes(self):
