@@ -97,6 +97,7 @@ mod tests {
             packets,
             bytes: 100 * packets,
             rate: 1,
+            print: Print::default(),
         };
         forwarder.begin(1, now, now);
         (packets > 0).then(|| forwarder.add(&flow));

@@ -216,7 +216,7 @@ pub(super) fn sample_body<A: Address>(host: impl Fn(u32) -> A) -> Vec<u8> {
     for nth in 1..64u8 {
         let (host, amounts) = (host(u32::from(nth) * 0x0101_0101), [nth.into(), 1 << (nth / 2)]);
         let (origin, lag, length, tag) = (nth.into(), (nth / 2).into(), (nth / 3).into(), Tag(nth));
-        recent.push(&Record { host, origin, amounts, lag, length, tag });
+        recent.push(&Record { host, origin, amounts, lag, length, tag, print: Print(nth.into()) });
     }
     let (running, read_at, late) = Default::default();
     recent.end_tick(&Tick { running, read_at, late, origins: [].into() });
