@@ -7,7 +7,7 @@
 use floodwall_model::{Class, ClassSet, Filter, Grant};
 use ipnet::IpNet;
 
-use crate::remainder;
+use crate::{remainder, touching};
 
 /// Gives a filter the seniority of the one that it replaces. What it adds dates from `version`.
 pub fn succeed(new: &mut Filter, old: &Filter, version: u64) {
@@ -16,7 +16,8 @@ pub fn succeed(new: &mut Filter, old: &Filter, version: u64) {
         new.seniority.changed = version;
     }
     if new.except != old.except {
-        new.seniority.offcuts = offcuts(new, old, version);
+        new.seniority.offcuts.clear();
+        recut(new.target, [&old.except, &new.except], (old, version), &mut new.seniority.offcuts);
     }
     if claimed(old) == ClassSet::ALL && claimed(new) != ClassSet::ALL {
         // All protocols took one route.
@@ -32,9 +33,23 @@ fn claimed(filter: &Filter) -> ClassSet {
     if all.is_empty() && filter.manual.is_some() { Class::Other.into() } else { all }
 }
 
+/// Adds the offcuts in a part of a target, given what was spared and what is. A wide rule can have a million pieces, so it
+/// goes through only those that differ.
+fn recut(part: IpNet, spared: [&[IpNet]; 2], (old, version): (&Filter, u64), all: &mut Vec<(IpNet, u64)>) {
+    let spared @ [was, is] = spared.map(|ranges| touching(ranges, part));
+    if was == is {
+        let kept = &old.seniority.offcuts[old.seniority.offcuts.partition_point(|it| it.0 < part)..];
+        all.extend(&kept[..kept.partition_point(|it| part.contains(&it.0))]);
+    } else if spared.iter().any(|ranges| ranges.first().is_none_or(|it| it.contains(&part))) {
+        all.extend(offcuts(spared.map(|ranges| remainder(part, ranges)), old, version));
+    } else {
+        let halves = part.subnets(part.prefix_len() + 1).expect("it holds a narrower range");
+        halves.for_each(|half| recut(half, spared, (old, version), all));
+    }
+}
+
 /// A piece that is cut up leaves its turn to the widest of its parts. Pieces that join leave theirs to the whole.
-fn offcuts(new: &Filter, old: &Filter, version: u64) -> Vec<(IpNet, u64)> {
-    let (before, after) = (remainder(old.target, &old.except), remainder(new.target, &new.except));
+fn offcuts([before, after]: [Vec<IpNet>; 2], old: &Filter, version: u64) -> Vec<(IpNet, u64)> {
     let origin = |piece: &IpNet| {
         before[..before.partition_point(|it| it <= piece)].last().copied().filter(|it| it.contains(piece))
     };
@@ -82,7 +97,33 @@ pub fn inherit(cover: &mut Filter, member: &Filter) {
 fn piece_around(range: IpNet, filter: &Filter) -> IpNet {
     let is_whole = |wider: &IpNet| {
         filter.target.contains(wider)
-            && crate::touching(&filter.except, *wider).first().is_none_or(|hole| !wider.contains(hole))
+            && touching(&filter.except, *wider).first().is_none_or(|hole| !wider.contains(hole))
     };
     std::iter::successors(range.supernet(), IpNet::supernet).take_while(is_whole).last().unwrap_or(range)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn ranges() -> impl Strategy<Value = Vec<IpNet>> {
+        let range = |(last, length)| IpNet::new_assert([10, 0, 0, last].into(), length).trunc();
+        prop::collection::vec((any::<u8>(), 26..=32u8).prop_map(range), 0..4)
+    }
+
+    proptest! {
+        #[test]
+        fn the_offcuts_are_those_that_a_pass_over_every_piece_gives(kept in ranges(), steps in prop::collection::vec(ranges(), 1..6)) {
+            let mut old = Filter::dropping("wide".into(), "10.0.0.0/24".parse().unwrap());
+            for (version, others) in (1..).zip(steps) {
+                let mut new = Filter { except: crate::outermost([&kept[..], &others].concat()), ..old.clone() };
+                succeed(&mut new, &old, version);
+                let pieces = [&old, &new].map(|it| remainder(it.target, &it.except));
+                prop_assert_eq!(&new.seniority.offcuts, &offcuts(pieces, &old, version));
+                old = new;
+            }
+        }
+    }
 }
