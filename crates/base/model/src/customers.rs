@@ -39,7 +39,7 @@ impl Row {
     }
 
     /// The limit on one of this row's targets. A narrow row is its own subnet, and perhaps its own host;
-    /// then each of those limits applies to it.
+    /// then each of those limits applies to it. Any other range, such as a former row, has those of the narrowest target around it.
     pub fn limit(&self, target: IpNet) -> Limit {
         self.tightest(target, Limits::at)
     }
@@ -57,11 +57,10 @@ impl Row {
     }
 
     fn tightest(&self, target: IpNet, limit: fn(&Limits, Level) -> Limit) -> Limit {
-        (Level::ALL.into_iter())
-            .filter(|level| self.target(*level, target.addr()) == target)
-            .map(|level| limit(&self.limits, level))
-            .reduce(Limit::tighter)
-            .unwrap_or_else(|| limit(&self.limits, Level::Prefix))
+        let around = Level::ALL.map(|level| self.target(level, target.addr()));
+        let judged = around.into_iter().find(|it| it.contains(&target)).unwrap_or(self.prefix);
+        let levels = Level::ALL.into_iter().zip(around).filter(|(_, it)| *it == judged);
+        levels.map(|(level, _)| limit(&self.limits, level)).fold(Limit::NONE, Limit::tighter)
     }
 }
 
@@ -308,6 +307,7 @@ mod tests {
         assert_eq!(pps("10.0.0.0/25", "10.0.0.1/32"), 300);
         assert_eq!(pps("10.0.0.0/25", "10.0.0.0/25"), 200);
         assert_eq!(pps("10.0.0.0/16", "10.0.0.0/16"), 400);
+        assert_eq!(["10.0.5.0/25", "10.0.4.0/23"].map(|former| pps("10.0.0.0/16", former)), [200, 400]);
     }
 
     #[test]

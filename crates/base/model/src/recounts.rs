@@ -53,6 +53,12 @@ impl Plan {
         self
     }
 
+    /// Whether it, or a plan before it, changed what is counted after this second.
+    pub fn has_recounted_since(&self, epoch: Epoch) -> bool {
+        let last = |it: &Recount| it.minute + Epoch::from(it.seconds.checked_ilog2().unwrap_or(0));
+        self.recounts().next_back().is_some_and(|it| last(it) > epoch)
+    }
+
     /// The first second that an earlier plan, with this version and first second, would count wrongly.
     pub fn outdates(&self, version: u64, from: Epoch) -> Option<Epoch> {
         let later = self.recounts().rev().take_while(|recount| recount.version > version);

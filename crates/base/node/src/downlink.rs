@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use floodwall_keys::signing::Signer;
-use floodwall_model::{Instant, Member, NodeName, Plan, Plans, Role, Time};
+use floodwall_model::{Epoch, Instant, Member, NodeName, Plan, Plans, Role, Time};
 use floodwall_wire::Message;
 use floodwall_wire::link::{FolderTokens, FromController, Health, Ping, Pong, Seen, ToController, Undated};
 use floodwall_wire::rules::RuleUpdate;
@@ -35,6 +35,8 @@ pub struct NodeHealth {
     pub plan: Option<u64>,
     /// As in [`Health`].
     pub awaits: Option<Undated>,
+    /// As in [`Health`].
+    pub counts_from: Option<Epoch>,
     seen: Seen,
     /// How far its wall clock is ahead of true time, give or take the network's delay.
     pub clock_error_ms: i64,
@@ -91,6 +93,7 @@ impl Roster {
             ready: false,
             plan: None,
             awaits: None,
+            counts_from: None,
             seen: Seen::default(),
             clock_error_ms: 0,
             detail: "{}".into(),
@@ -100,6 +103,7 @@ impl Roster {
 
     fn handle_health(&self, name: &str, health: Health) {
         self.change(name, |node| {
+            node.counts_from = health.counts_from;
             (node.ready, node.plan, node.seen, node.awaits, node.detail) =
                 (health.ready, health.plan, health.seen, health.awaits, health.detail);
         });
@@ -124,6 +128,8 @@ pub struct Downlink {
     roster: Roster,
     plans: Option<Plans>,
     undated: Vec<Undated>,
+    /// The version of the newest plan that takes in no more amendments.
+    closed: u64,
     rules: Option<RuleSet>,
     /// The whole rule set, encoded for the first node that needed it.
     whole_rules: Option<Frame>,
@@ -149,6 +155,7 @@ impl Downlink {
             roster,
             plans: None,
             undated: Vec::new(),
+            closed: 0,
             rules: None,
             whole_rules: None,
             changes: 0,
@@ -164,6 +171,12 @@ impl Downlink {
 
     /// Hands these committed plans to every node, and takes the cluster's members from them.
     pub fn publish_plans(&mut self, plans: Plans) {
+        self.publish_open_plans(plans.newest().version, plans);
+    }
+
+    /// The same, where one after the version `closed` may yet give way to another with its date.
+    pub fn publish_open_plans(&mut self, closed: u64, plans: Plans) {
+        self.closed = closed;
         let controllers = plans.newest().with_role(Role::Controller);
         self.true_time.set_controllers(controllers.map(|member| member.name.clone()));
         self.membership.update(&self.env.net, &plans, self.env.clock.now());
@@ -261,7 +274,10 @@ impl Downlink {
 
     fn offer_plans(&self, role: Role, nodes: &[NodeName]) {
         let is_edge = role == Role::Enforcer;
-        let Some(offer) = self.publisher.offer().filter(|_| is_edge || self.plans.is_some()) else { return };
+        let Some(offer) = self.publisher.offer(self.closed).filter(|_| is_edge || self.plans.is_some())
+        else {
+            return;
+        };
         self.env.net.broadcast(nodes, &offer);
         if !is_edge {
             self.env.net.broadcast(nodes, &self.publisher.voucher(&self.signer));

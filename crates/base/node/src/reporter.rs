@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::time::Duration;
 
-use floodwall_model::{Instant, NodeName, Role};
+use floodwall_model::{Epoch, Instant, NodeName, Role};
 use floodwall_wire::Message;
 use floodwall_wire::link::{Health, Ping, Seen, ToController, Undated};
 use tokio::time::Sleep;
@@ -40,6 +40,7 @@ pub(crate) struct Reporter {
     pub(crate) has_had_true_time: bool,
     pub(crate) seen: Seen,
     pub(crate) awaits: Option<Undated>,
+    pub(crate) counts_from: Option<Epoch>,
 }
 
 impl Reporter {
@@ -59,6 +60,7 @@ impl Reporter {
             has_had_true_time: false,
             seen: Seen::default(),
             awaits: None,
+            counts_from: None,
         }
     }
 
@@ -120,6 +122,7 @@ impl Reporter {
             plan,
             seen: self.seen,
             awaits: self.awaits,
+            counts_from: self.counts_from,
             detail: self.monitor.detail(),
         };
         if health != self.health {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{NodeName, Plans, Role};
+use floodwall_model::{Epoch, NodeName, Plans, Role};
 use floodwall_wire::Message;
 use floodwall_wire::consensus::{Mark, Note, Testimony};
 use floodwall_wire::link::{FromController, PLAN_IN_FORCE, ToController, Undated};
@@ -130,7 +130,7 @@ impl Uplink {
         self.plans.as_ref().expect("start returns only with plans")
     }
 
-    /// The plans that a replica has promised to wait for. Each new one also comes as a message.
+    /// The plans that a replica has promised to wait for. Each new one also comes as a message, and so does each offer.
     pub fn awaited(&self) -> &AwaitedPlans {
         &self.awaited
     }
@@ -143,6 +143,11 @@ impl Uplink {
     /// For an enforcer, which keeps its own copy of the rule set: what its [`RuleFeed::floor`] is now.
     pub fn set_rules_floor(&mut self, floor: u64) {
         self.reporter.seen.rules = floor;
+    }
+
+    /// For a replica: has the controllers keep the plans from this second on.
+    pub fn set_counts_from(&mut self, epoch: Epoch) {
+        self.reporter.counts_from = Some(epoch);
     }
 
     /// Sends a change in the node's health now, and not with the next pings.
@@ -272,8 +277,13 @@ impl Uplink {
                     self.reporter.has_had_true_time = self.true_time.has_had_true_time();
                 }
             }
-            FromController::Offer(offer) => {
-                self.fetcher.handle_offer(from, offer);
+            FromController::Offer(offer, closed) => {
+                self.fetcher.handle_offer(from, offer.clone());
+                self.awaited.handle_closed(closed);
+                if self.env.me.role == Role::Aggregator {
+                    let offer = Message::FromController(FromController::Offer(offer, closed));
+                    self.ready.push_back(Input::Message(from.clone(), offer));
+                }
                 self.poll_plans();
             }
             FromController::Voucher(voucher) => {
@@ -308,7 +318,7 @@ impl Uplink {
     /// The siblings hear of it too, so that the promise outlives this process.
     fn await_plan(&mut self, from: &Peer, plan: Undated) {
         let held = self.plans.as_ref().map(|plans| plans.newest().version);
-        if held >= Some(plan.version) || !self.awaited.insert(plan) {
+        if !self.awaited.insert(plan) {
             return;
         }
         self.env.net.broadcast_role(Role::Aggregator, &undated(plan));
@@ -344,7 +354,7 @@ impl Uplink {
         if self.env.me.role == Role::Aggregator {
             self.relay.set_plans(&self.env.disk, plans.clone());
         }
-        self.awaited.handle_plan(plans.newest().version);
+        self.awaited.handle_plans(&plans);
         self.plans = Some(plans);
     }
 

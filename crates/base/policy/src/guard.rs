@@ -54,9 +54,9 @@ impl Guard {
         let target = filter.target.trunc();
         let (row, inside) = self.rows_at(target);
         let row = row.ok_or(Forbidden::OutsideCustomers)?;
-        let others = inside
-            .filter(|inner| inner.customer() != row.customer() || terms(*inner).accepts_less_than(terms(row)))
-            .map(|inner| inner.prefix);
+        let others = inside.map(|it| {
+            (it.prefix, it.customer() != row.customer() || terms(it).accepts_less_than(terms(row)))
+        });
         check_width(&self.policy, target)?;
         let spared = spared_ranges(&self.policy, target, others).ok_or(Forbidden::Spared)?;
         let except = outermost(spared.into_iter().chain(filter.except.iter().copied()));
@@ -76,8 +76,7 @@ impl Guard {
     /// A filter's orders, if they reach into spared ranges, kept out of other customers' and never-block ones.
     fn correct_reach(&self, filter: &Filter, row: Outlined<'_>) -> Option<Arc<Manual>> {
         let Reach { prefixes, matches } = filter.reach()?;
-        let others =
-            self.rows_at(filter.target).1.filter(|it| it.customer() != row.customer()).map(|it| it.prefix);
+        let others = self.rows_at(filter.target).1.map(|it| (it.prefix, it.customer() != row.customer()));
         let spared =
             spared_ranges(&self.policy, filter.target, others).unwrap_or_else(|| vec![filter.target]);
         let reach = Some(Reach { prefixes: less(prefixes, &spared), matches: matches.clone() });
@@ -237,8 +236,7 @@ mod tests {
                 let ordered = with(permit.reach(matches));
                 prop_assert_eq!(Guard::new(&plan).correct(&everywhere).unwrap().unwrap_or(everywhere), ordered.clone());
                 for host in target.subnets(32).unwrap() {
-                    let rows = plan.customers.rows().iter().filter(|it| it.prefix.contains(&host) && target.contains(&it.prefix));
-                    let is_own = rows.into_iter().all(|it| it.customer == permit.row.customer);
+                    let is_own = plan.customers.row_around(host).is_some_and(|it| it.customer == permit.row.customer);
                     let is_due = is_own && plan.policy.never_block.touching(host).is_empty();
                     prop_assert_eq!(!crate::matches_at(&ordered, host, Abilities::ALL.kinds).is_empty(), is_due);
                     prop_assert_eq!(crate::is_spared(&crate::untouched(&ordered), host), !is_due);

@@ -56,8 +56,8 @@ impl Permit<'_> {
         if matches.is_empty() || self.except.is_empty() {
             return None;
         }
-        let others = self.plan.customers.inside(self.target).filter(|it| it.customer != self.row.customer);
-        let others = others.map(|it| it.prefix).filter(|prefix| *prefix != self.target);
+        let inner = self.plan.customers.inside(self.target).filter(|it| it.prefix != self.target);
+        let others = inner.map(|it| (it.prefix, it.customer != self.row.customer));
         let prefixes = less(&self.except, &spared_ranges(&self.plan.policy, self.target, others)?);
         (!prefixes.is_empty()).then_some(Reach { prefixes, matches })
     }
@@ -98,11 +98,9 @@ pub fn interior(Plan { customers, policy, .. }: &Plan, row: &Row, target: IpNet)
                 .flatten()
                 .filter(|it| it.prefix != target)
         };
-        let others = inner()
-            .filter(|inner| {
-                inner.customer != row.customer || Terms::of(inner).accepts_less_than(Terms::of(row))
-            })
-            .map(|inner| inner.prefix);
+        let others = inner().map(|it| {
+            (it.prefix, it.customer != row.customer || Terms::of(it).accepts_less_than(Terms::of(row)))
+        });
         Interior {
             spared: spared_ranges(policy, target, others).map(Arc::from),
             rows: grounds::of_inner(inner().map(|row| row.prefix)),
@@ -115,12 +113,47 @@ fn check_width(policy: &Policy, target: IpNet) -> Result<(), Forbidden> {
     if target.prefix_len() < widest { Err(Forbidden::TooWide) } else { Ok(()) }
 }
 
-/// The ranges that a rule must spare, given the `others`: the rows inside it that are another customer's, or accept less.
-/// `None` if they are all of it.
-fn spared_ranges(policy: &Policy, target: IpNet, others: impl Iterator<Item = IpNet>) -> Option<Vec<IpNet>> {
-    let except = outermost(others.chain(policy.never_block.touching(target).iter().copied()));
+/// The ranges that a rule must spare, or `None` if they are all of it. The `rows` inside it come in order, each with whether it
+/// is spared: it is another customer's, or accepts less. The narrowest row decides for an address.
+fn spared_ranges(
+    policy: &Policy,
+    target: IpNet,
+    rows: impl Iterator<Item = (IpNet, bool)>,
+) -> Option<Vec<IpNet>> {
+    // Each row that is spared in one that is not, with the rows that are taken out of it again.
+    let (mut spared, mut around) = (Vec::<(IpNet, Vec<IpNet>)>::new(), Vec::<(IpNet, Option<usize>)>::new());
+    for (row, is_spared) in rows {
+        while around.pop_if(|(outer, _)| !outer.contains(&row)).is_some() {}
+        match (around.last().and_then(|it| it.1), is_spared) {
+            (None, true) => {
+                around.push((row, Some(spared.len())));
+                spared.push((row, Vec::new()));
+            }
+            (Some(outer), false) => {
+                around.push((row, None));
+                spared[outer].1.push(row);
+            }
+            _ => {}
+        }
+    }
+    let mut ranges = policy.never_block.touching(target).to_vec();
+    for (row, holes) in spared {
+        if holes.is_empty() { ranges.push(row) } else { ranges.extend(pieces(row, &holes)) }
+    }
+    let except = outermost(ranges);
     let is_any_left = except.is_empty() || pieces(target, &except).next().is_some();
     is_any_left.then_some(except)
+}
+
+/// When filters let go of the addresses that a plan's rows take from them, if that is still to come. It is a moment before the
+/// plan's second, so that no edge is late.
+pub fn lets_go_at(plan: &Plan, now: Time) -> Option<Time> {
+    Some(Time::start_of(plan.from).plus_ms(-250)).filter(|at| is_awaited(*at, now))
+}
+
+/// Whether such a moment is still to come. One that is far ahead comes from a wrong clock.
+pub fn is_awaited(at: Time, now: Time) -> bool {
+    (1..=30_000).contains(&at.ms_since(now))
 }
 
 /// Whether evidence is recent enough to act on. After a step back in time, old evidence lies in the future.

@@ -51,3 +51,12 @@ proptest! {
         prop_assert_eq!(left, if free.is_empty() { Err(Forbidden::Spared) } else { Ok(free) });
     }
 }
+
+#[test]
+fn a_rule_spares_another_customers_row_but_not_its_own_customers_inside_that() {
+    let mut plan = plan(["10.0.0.0/23", "10.0.1.0/25", "10.0.1.0/26"].map(net), Vec::new());
+    let own = Row { prefix: net("10.0.1.0/25"), ..plan.customers.rows()[0].clone() };
+    plan.change_rows([(own.prefix, Some(own))].into_iter().collect());
+    let except = permit(&plan, net("10.0.0.0/16")).unwrap().except;
+    assert_eq!(*except, ["10.0.0.0/24", "10.0.1.0/26", "10.0.1.128/25"].map(net));
+}

@@ -84,7 +84,7 @@ async fn nodes_connect_whichever_starts_first_and_carry_large_and_small_messages
     assert!(matches!(edge.inbox.recv().await, Event::Up(_)));
 
     let large = FromController::Plan((0..20_000_000_u32).map(|index| (index % 251) as u8).collect());
-    let small = FromController::Offer(Vec::new());
+    let small = FromController::Offer(Vec::new(), 0);
     controller.net.send_bulk("edge", &Frame::new(&Message::FromController(large.clone())));
     controller.net.send("edge", &Message::FromController(small.clone()));
     for sent in [small, large] {

@@ -27,8 +27,9 @@ pub enum ToController {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromController {
     Pong(Pong),
-    /// The oldest and the newest of the plans in use. Sent on connecting, and whenever they change.
-    Offer(Vec<PlanId>),
+    /// The oldest and the newest of the plans in use, and the version of the newest that takes in no more amendments. Sent on
+    /// connecting, and whenever they change.
+    Offer(Vec<PlanId>, u64),
     /// The answer to a request for plans. It is decoded away from the event loop, because it may be large.
     Plan(Bytes),
     /// The plan of this version lacks the enforcer, or see [`PLAN_IN_FORCE`] and [`SUCCEEDED`]. The transport gives
@@ -136,6 +137,8 @@ pub struct Health {
     pub seen: Seen,
     /// A replica's promise to complete no window from that second on, until it has that plan or a later one.
     pub awaits: Option<Undated>,
+    /// The oldest second that a replica may still have to count, and so needs the plan of.
+    pub counts_from: Option<Epoch>,
     /// JSON, whose shape is up to the role.
     pub detail: Arc<str>,
 }

@@ -90,6 +90,8 @@ pub enum Assent {
 pub struct Reached {
     pub rules: u64,
     pub plan: u64,
+    /// The version of the newest plan whose second is settled. No assent waits for it.
+    pub dated: u64,
 }
 
 /// From a controller that is in touch with a majority, to an edge that doubts its set.

@@ -86,7 +86,8 @@ impl Authority {
 
     /// When the latest assent of a majority was asked for. `None` while the controller is out of touch.
     pub(crate) fn assented(&self, standing: Standing, now: Instant) -> Option<Instant> {
-        let counts = |it: &&Given| it.reached.map_or(standing.is_best_informed, |it| it <= standing.reached);
+        let is_reached = |it| Reached { dated: 0, ..it } <= standing.reached;
+        let counts = |it: &&Given| it.reached.map_or(standing.is_best_informed, is_reached);
         let latest = self.given.values().filter_map(|given| Some(given.iter().rfind(counts)?.asked_at));
         let mut latest: Vec<_> = latest.chain([now]).collect();
         latest.sort_unstable();
@@ -129,7 +130,7 @@ mod tests {
     }
 
     fn reached(rules: u64) -> Reached {
-        Reached { rules, plan: 1 }
+        Reached { rules, plan: 1, dated: 1 }
     }
 
     fn standing(rules: u64, others_needed: usize) -> Standing {

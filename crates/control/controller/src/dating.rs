@@ -6,6 +6,7 @@
 //!
 //! Each plan costs every node some work. So when amendments keep coming, they are *gathered*: the leader commits a date, all that
 //! come in the next second share it, and their one plan is handed out after that. Their writers learn the date at once.
+//! So that plan is decided even if the commit that closes it is held up. Every controller then hands it out as it stands.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_consensus::Unavailable;
-use floodwall_model::{Epoch, Instant, Plan, Time};
+use floodwall_model::{Epoch, Instant, Plan, Plans, Time};
 use floodwall_node::NodeHealth;
 use floodwall_wire::link::Undated;
 use serde::{Deserialize, Serialize};
@@ -30,12 +31,14 @@ const START_LEAD_SECONDS: Epoch = 3;
 /// And a second later for each this many bytes of [`weight`], which is about 100,000 changed rows.
 const BYTES_A_SECOND: usize = 25_000_000;
 /// A small plan weighs this much, which bounds the number of kept plans too.
-const LEAST_BYTES: usize = 400_000;
+pub(crate) const LEAST_BYTES: usize = 400_000;
 /// Plans of amendments are handed out this far apart on average, and so many in a row at once.
 const BETWEEN_PLANS: Duration = Duration::from_secs(1);
 const AT_ONCE: u32 = 10;
 /// A plan that is due later than this was dated by a wrong clock.
 const LONGEST_LEAD_SECONDS: Epoch = 60;
+/// A gathered plan is usually closed with five or six seconds to go. With so few, it is handed out all the same.
+const OVERDUE_SECONDS: Epoch = 3;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// How long a change waits for its date before its outcome is called unknown.
 const DATED_WITHIN: Duration = Duration::from_secs(10);
@@ -141,6 +144,17 @@ impl Registry {
         self.waiting.first().filter(|it| it.gathers.is_some()).map(|it| &it.plan)
     }
 
+    pub(crate) fn is_overdue(&self, now: Time) -> bool {
+        self.gathered().is_some_and(|plan| plan.from - now.epoch() <= OVERDUE_SECONDS)
+    }
+
+    /// The plans as they will be once the gathered one is closed, unless another amendment joins it.
+    pub(crate) fn with_gathered(&self, restored_in: Epoch) -> Option<Plans> {
+        let (promised, mut closed) = (self.waiting.first()?.gathers?, self.clone());
+        closed.date(promised, restored_in, Time::start_of(promised.from));
+        closed.plans
+    }
+
     /// Adds an amendment's plan. It joins the one that is being gathered, unless that one's date has come too near.
     pub(crate) fn wait(&mut self, new: Waiting, at: Time) {
         let is_open = |last: &mut Waiting| {
@@ -240,7 +254,7 @@ pub(crate) async fn date_plans(handle: &Handle) -> Infallible {
 }
 
 impl Handle {
-    /// Returns once a committed revision has its date, and puts that in.
+    /// Returns once a majority know a committed revision's date, and puts that in. No filter is then sent against it.
     pub(crate) async fn await_date(&self, revision: Reloaded) -> Result<Reloaded, Error> {
         let (mut state, mut date) = (self.0.state.clone(), None);
         let dated = state.wait_for(|it| {
@@ -248,7 +262,11 @@ impl Handle {
             date.is_some()
         });
         drop(timeout(DATED_WITHIN, dated).await);
-        Ok(Reloaded { from: date.ok_or(Unavailable::Interrupted)?.max(revision.from), ..revision })
+        let from = date.ok_or(Unavailable::Interrupted)?.max(revision.from);
+        if revision.changed {
+            self.await_followers(Duration::ZERO).await?;
+        }
+        Ok(Reloaded { from, ..revision })
     }
 
     /// Returns once this controller has handed out the amendments that are being gathered, if they bear on something. Until

@@ -32,7 +32,9 @@ use crate::missed::Missed;
 use crate::publisher::{Publisher, Writes};
 use crate::relay::Relay;
 use crate::state::{Change, Proposal, State};
-use crate::{Base, Handle, PackedTexts, dating, drains, hearing, restore, startup, strangers, upgrades};
+use crate::{
+    Base, Handle, PackedTexts, dating, drains, hearing, keeping, restore, startup, strangers, upgrades,
+};
 
 const TICK: Duration = Duration::from_millis(100);
 /// A plan that is due later than this dates from before a step in true time, and is not waited for.
@@ -65,6 +67,7 @@ pub(crate) async fn run(
     let mut report = std::pin::pin!(startup::report(&handle, base, texts).fuse());
     let mut nodes_ahead = std::pin::pin!(restore::watch_for_nodes_ahead(&handle));
     let mut dating = Box::pin(dating::date_plans(&handle));
+    let mut forgetting = Box::pin(keeping::forget_plans(&handle));
     let mut confirming = Box::pin(restore::confirm_upgrade(&handle));
     let mut handovers = Box::pin(drains::keep_lead_away(&handle));
     let mut surveys = Box::pin(hearing::keep_recorded(&handle));
@@ -79,6 +82,7 @@ pub(crate) async fn run(
             has_new_files = &mut report => driver.handle_started(has_new_files),
             never = &mut nodes_ahead => match never {},
             never = &mut dating => match never {},
+            never = &mut forgetting => match never {},
             never = &mut confirming => match never {},
             never = &mut handovers => match never {},
             never = &mut surveys => match never {},
@@ -120,6 +124,8 @@ struct Driver {
     has_served: bool,
     has_new_assent: bool,
     publisher: Publisher,
+    /// The versions of the newest plan that the nodes have been offered, of the newest closed one, and of the oldest.
+    published: Option<(u64, u64, u64)>,
     /// The leader as of the last tick, if that is another controller.
     followed: Option<NodeName>,
     /// Set while there is news for other nodes, or a proposal, that is not due yet.
@@ -152,6 +158,7 @@ impl Driver {
             has_served: false,
             has_new_assent: false,
             publisher: Publisher::default(),
+            published: None,
             followed: None,
             act_at: None,
             proposal_gap: Duration::ZERO,
@@ -194,22 +201,32 @@ impl Driver {
         let state = self.state.borrow_and_update();
         self.downlink.publish_undated(state.registry.waiting.iter().map(|it| it.undated()).collect());
         let Some(plans) = state.plans().filter(|_| self.caught_up) else { return false };
+        self.metrics.observe(&state.ledger, plans.newest());
+        self.publisher.handle_deeds(state.access.log.count());
+        drop(state);
+        self.publish_plans();
+        self.publish_changes();
+        self.handle.decide(Decider::handle_commit);
+        true
+    }
+
+    fn publish_plans(&mut self) {
+        let state = self.handle.0.state.borrow();
+        let plans = state.decided_plans(self.handle.now()).filter(|_| self.caught_up);
+        let Some((plans, closed)) = plans.zip(state.registry.dated()) else { return };
         let newest = plans.newest();
-        if self.handle.0.plans.borrow().as_ref().is_none_or(|old| old.newest().version != newest.version) {
-            tracing::info!(version = newest.version, from = newest.from, "plan committed");
+        let versions = (newest.version, closed.version, plans.oldest().version);
+        if self.published < Some(versions) {
+            if self.published.replace(versions).is_none_or(|(old, ..)| old != newest.version) {
+                tracing::info!(version = newest.version, from = newest.from, "plan committed");
+            }
             self.publisher.handle_plan(newest);
             self.proposal_gap =
                 LONGEST_PROPOSAL_GAP.min(PROPOSAL_GAP * newest.with_role(Role::Aggregator).count() as u32);
             self.metrics.plan_version.set(newest.version as i64);
             self.handle.0.plans.send_replace(Some(plans.clone()));
-            self.downlink.publish_plans(plans.clone());
+            self.downlink.publish_open_plans(closed.version, plans.clone());
         }
-        self.metrics.observe(&state.ledger, newest);
-        self.publisher.handle_deeds(state.access.log.count());
-        drop(state);
-        self.publish_changes();
-        self.handle.decide(Decider::handle_commit);
-        true
     }
 
     fn handle_standing(&mut self) -> bool {
@@ -238,6 +255,7 @@ impl Driver {
         self.follow_touch();
         self.follow_missed();
         self.follow_shedding();
+        self.publish_plans();
         self.publish_kinships();
         self.publish_changes();
         let (env, consensus, leader) = (&self.downlink.env, &self.handle.0.consensus, self.handle.leader());
@@ -314,7 +332,7 @@ impl Driver {
         let is_best_informed =
             consensus.is_best_informed() || (self.leadership.is_some() && consensus.is_current());
         let (reached, others_needed) =
-            self.own(|state| Some((state.reached(), state.others_needed()?)))??;
+            self.own(|state| Some((state.reached(self.handle.now()), state.others_needed()?)))??;
         let standing = Standing { reached, others_needed, is_best_informed };
         self.handle.authority().assented(standing, self.handle.0.clock.instant())
     }
@@ -350,6 +368,8 @@ impl Driver {
             && let Some(own) = self.own(|state| state.plans().cloned()).flatten()
         {
             self.missed.poll_plans(&own, &mut self.downlink);
+            let decided = self.own(|state| Some(state.decided_plans(self.handle.now())?.newest().clone()));
+            decided.flatten().into_iter().for_each(|plan| self.missed.follow_with(plan));
         }
     }
 
@@ -413,7 +433,7 @@ impl Driver {
                 if self.followed.as_ref() == Some(&peer.name) {
                     self.publisher.handle_leader_heard(now);
                 }
-                let own = self.caught_up.then(|| handle.0.state.borrow().reached());
+                let own = self.caught_up.then(|| handle.0.state.borrow().reached(handle.now()));
                 match handle.authority().handle_message(peer.name.clone(), message, own, now) {
                     Some(answer) => _ = net.send(&peer.name, &Message::Assent(answer)),
                     None => self.has_new_assent = true,

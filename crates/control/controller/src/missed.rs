@@ -4,8 +4,9 @@
 //! breached can neither change a plan nor stop blocks.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use floodwall_model::{NodeName, Plans, Role};
+use floodwall_model::{NodeName, Plan, Plans, Role};
 use floodwall_node::{Downlink, Net};
 use floodwall_wire::Message;
 use floodwall_wire::rules::Provisional;
@@ -17,6 +18,8 @@ const ASKED: usize = 3;
 #[derive(Default)]
 pub(crate) struct Missed {
     plans: Option<Plans>,
+    /// The same, followed by the newest that the log has decided.
+    joined: Option<Plans>,
     /// The version of the last plan that the replicas gave.
     confirmed: Option<u64>,
     /// The version of the replicas' rule set, and its vetoes beyond this controller's.
@@ -32,9 +35,11 @@ impl Missed {
     /// no filter without a plan, and a log that no leader has confirmed may end in one that was never committed. So that
     /// enforcer is lent the replicas' copy.
     pub(crate) fn poll_plans(&mut self, own: &Plans, downlink: &mut Downlink) {
-        let newest = self.or(own).newest().version;
+        let known =
+            self.plans.as_ref().filter(|it| it.newest().version > own.newest().version).unwrap_or(own);
+        let newest = known.newest().version;
         let needs_copy = self.confirmed.is_none() && downlink.has_planless_edge();
-        let plan = if needs_copy { own.newest() } else { self.or(own).newest() };
+        let plan = if needs_copy { own.newest() } else { known.newest() };
         let Some(plan) = downlink.poll_missed_plan(plan, needs_copy) else { return };
         self.confirmed = Some(plan.version);
         downlink.lend_plan(plan.clone());
@@ -45,19 +50,25 @@ impl Missed {
         let added =
             plan.members.iter().filter(|it| own.newest().members.iter().all(|known| known.name != it.name));
         downlink.admit(&Vec::from_iter(own.newest().members.iter().chain(added).cloned()));
-        let mut plans = self.or(own).clone();
+        let mut plans = known.clone();
         plans.push(plan);
         self.plans = Some(plans);
     }
 
+    /// Call it after each poll. The replicas may have had a gathered plan before its last amendments.
+    pub(crate) fn follow_with(&mut self, decided: Arc<Plan>) {
+        self.joined.clone_from(&self.plans);
+        self.joined.iter_mut().for_each(|plans| plans.push(decided.clone()));
+    }
+
     /// The newest plans that it knows of.
     pub(crate) fn or<'a>(&'a self, own: &'a Plans) -> &'a Plans {
-        self.plans.as_ref().filter(|plans| plans.newest().version > own.newest().version).unwrap_or(own)
+        self.joined.as_ref().filter(|plans| plans.newest().version >= own.newest().version).unwrap_or(own)
     }
 
     /// The log's plans have been read again.
     pub(crate) fn forget_plans(&mut self) {
-        self.plans = None;
+        (self.plans, self.joined) = (None, None);
     }
 
     /// Asks for the vetoes after version `own` of the rule set.

@@ -1,8 +1,8 @@
-//! An operator's block, in the words of the audit log. They are chosen as it is applied, when the row's action is known.
+//! Operators' orders, in the words of the audit log. They are chosen as a change is applied, when the row's action is known.
 
 use floodwall_config::words;
-use floodwall_model::{Action, Match, Time};
-use floodwall_rules::{Block, Measure, Rule};
+use floodwall_model::{Action, Match, Plan, Time};
+use floodwall_rules::{Block, Measure, Rule, policy};
 
 fn in_words(measures: &[Measure], by_row: Action) -> String {
     match measures {
@@ -24,4 +24,27 @@ pub(crate) fn told(block: &Block, replaces: bool, old: Option<&Rule>, new: &Rule
         }
     }
     text
+}
+
+/// The orders in some rules that a plan would end, or hand to another customer. Each comes with its action in the audit log.
+pub fn upset_orders<'a>(rules: impl Iterator<Item = &'a Rule>, plan: &Plan) -> Vec<(&'static str, String)> {
+    let mut upset = Vec::new();
+    for rule in rules.filter(|rule| !rule.orders.is_empty()) {
+        let permit = policy::permit(plan, rule.target());
+        for order in &rule.orders {
+            let (action, fate) = match &permit {
+                Err(why) => ("end-order", format!("ends, since {why}")),
+                Ok(it) if !order.measure.stands_in(it.row, &rule.customer) => {
+                    ("end-order", format!("ends, since {} has not opted in", it.row.customer))
+                }
+                Ok(it) if it.row.customer != rule.customer => {
+                    ("pass-order", format!("passes from {} to {}", rule.customer, it.row.customer))
+                }
+                Ok(_) => continue,
+            };
+            let what = in_words(&[order.measure], rule.filter.action);
+            upset.push((action, format!("{} {}: {what} by {} {fate}", rule.target(), rule.id(), order.by)));
+        }
+    }
+    upset
 }

@@ -22,13 +22,6 @@ use crate::holding::Holders;
 use crate::revisions::{Revision, Revisions, Touched};
 use crate::tenure::{Tenure, newcomers_between};
 
-/// A plan is kept while a window this recent was counted under it.
-const KEEP_SECONDS: Epoch = 300;
-/// Old plans go together at such intervals, since the oldest that is kept must be encoded whole.
-const FORGET_EVERY: Epoch = 60;
-/// Every node holds the kept plans in memory. Beyond two plans, they may take this many bytes together.
-const MOST_KEPT_BYTES: usize = 360_000_000;
-
 /// The newest revision after a reload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reloaded {
@@ -435,10 +428,10 @@ impl Registry {
         for (name, since) in &mut names {
             *since = restored_in.max(if before.customers.has_customer(name) { from } else { *since });
         }
-        self.holders.give(&names, &mut plan, Some(&before), at);
+        // A gathered plan may have been handed out already, and must get the same ids again.
+        let given_at = if last.gathers.is_some() { Time::start_of(from) } else { at };
+        self.holders.give(&names, &mut plan, Some(&before), given_at);
         plans.push(plan.into());
-        plans.forget_before((at.epoch() - KEEP_SECONDS).div_euclid(FORGET_EVERY) * FORGET_EVERY);
-        self.weights.retain(|(version, _)| *version > plans.oldest().version);
         names
     }
 
@@ -453,16 +446,5 @@ impl Registry {
             false => !draft.rowless.contains(*name),
         };
         present.filter(ends).map(String::from).collect()
-    }
-
-    /// Fails if the kept plans would take too much memory with one more.
-    pub(crate) fn check_room(&self, plan: &Plan, at: Time) -> Result<(), Rejection> {
-        let Some((plans, newest)) = self.plans.as_ref().zip(self.newest()) else { return Ok(()) };
-        let oldest = plans.at(at.epoch() - KEEP_SECONDS).version;
-        let kept = self.weights.iter().filter(|(version, _)| *version > oldest).map(|(_, bytes)| *bytes);
-        let taken: usize = kept.chain(self.waiting.iter().map(|it| it.weight)).sum();
-        (taken == 0 || taken + weight(plan, newest) <= MOST_KEPT_BYTES)
-            .then_some(())
-            .ok_or(Rejection::TooFrequent)
     }
 }

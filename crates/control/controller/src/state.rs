@@ -1,11 +1,11 @@
 //! What the controllers replicate: the plans, the ledger of rules, the named tokens and the audit log.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use floodwall_consensus::Machine;
-use floodwall_model::{EVERYWHERE, Epoch, Lineage, NodeName, Place, Plan, Plans, Role, Time};
+use floodwall_model::{EVERYWHERE, Epoch, Lineage, NodeName, Place, Plan, Plans, Role, Time, touching};
 use floodwall_rules::{Command, Ledger, Origin, Refusal, Rule};
 use floodwall_wire::link::{FolderTokens, Seen, Undated};
 use floodwall_wire::rules::Reached;
@@ -59,6 +59,8 @@ pub(crate) enum Change {
     Gather(Undated),
     /// Amendments are to wait for whole files, or no longer.
     Hold(bool),
+    /// No shard needs the plans of the seconds before this one.
+    ForgetPlans(Epoch),
 }
 
 impl Change {
@@ -119,6 +121,9 @@ pub struct State {
     pub(crate) backed_up_at: Option<Time>,
     #[serde(default)]
     uploads: Uploads,
+    /// What [`Self::decided_plans`] has worked out since the last entry.
+    #[serde(skip)]
+    overdue: OnceLock<Option<Plans>>,
 }
 
 impl Machine for State {
@@ -133,6 +138,8 @@ impl Machine for State {
 
     fn apply(&mut self, Proposal { at, change }: Proposal) -> Outcome {
         self.uploads.forget_old(at);
+        self.overdue.take();
+        self.registry.plans.iter().for_each(|plans| self.ledger.follow_due_plans(plans, at));
         let earlier = self.registry.dated().cloned();
         let first_edit =
             self.registry.waiting.iter().find(|it| it.cause != Cause::Move).map(|it| it.plan.version);
@@ -155,6 +162,7 @@ impl Machine for State {
             Change::Date(promised) => self.date(promised, at),
             Change::Gather(promised) => self.registry.gather(promised, at),
             Change::Hold(holds) => self.registry.hold(holds, at),
+            Change::ForgetPlans(before) => self.registry.forget_plans(before, at),
             Change::ConfirmUpgrade => self.registry.holders.unconfirmed_from = None,
             Change::Heard(news) => self.hearing.apply(news),
             Change::Piece(before, piece) => self.uploads.add(before, piece, at),
@@ -181,7 +189,16 @@ impl Machine for State {
             || first_edit.zip(self.registry.dated()).is_some_and(|(edit, dated)| edit <= dated.version);
         if let Some(plan) = self.registry.dated().filter(|_| is_new) {
             let alike = earlier.as_ref().filter(|earlier| has_same_settings(earlier, plan));
-            self.ledger.apply_plan_in(plan, &alike.map_or(EVERYWHERE.into(), |it| plan.differs_in(it)), at);
+            let changed = alike.map_or(EVERYWHERE.into(), |it| plan.differs_in(it));
+            let touched = self.ledger.rules().filter(|it| !touching(&changed, it.target()).is_empty());
+            for (action, order) in orders::upset_orders(touched.map(|it| &**it), plan) {
+                let subject = format!("{order} (plan {})", plan.version);
+                self.access.record(Deed::new(&Actor::controllers(), action, subject), at);
+            }
+            match alike {
+                Some(_) => self.ledger.apply_plan_in(plan, &changed, at),
+                None => self.ledger.apply_plan(plan, at),
+            }
             if room.is_some_and(|(budget, trusted)| {
                 plan.policy.budget < budget || plan.policy.trusted.len() > trusted
             }) {
@@ -201,12 +218,20 @@ impl State {
         self.registry.plans.as_ref()
     }
 
-    pub(crate) fn reached(&self) -> Reached {
+    /// Those, and the gathered plan if its second is so near that it cannot wait to be closed. Its writers have their answers.
+    pub(crate) fn decided_plans(&self, now: Time) -> Option<&Plans> {
+        let hand_out = || self.registry.with_gathered(self.restored_at.map_or(0, Time::epoch));
+        if self.registry.is_overdue(now) { self.overdue.get_or_init(hand_out).as_ref() } else { self.plans() }
+    }
+
+    pub(crate) fn reached(&self, now: Time) -> Reached {
         // Amendments count once they are handed out, or the controllers would seldom be level while they keep coming.
         let whole = self.registry.waiting.iter().rfind(|it| it.cause != Cause::Amendment).map(|it| &it.plan);
+        let version = |plan: Option<&Arc<Plan>>| plan.map_or(0, |it| it.version);
         Reached {
             rules: self.ledger.version(),
-            plan: whole.or(self.registry.dated()).map_or(0, |it| it.version),
+            plan: version(whole.or(self.decided_plans(now).map(Plans::newest))),
+            dated: version(self.registry.gathered().or(self.registry.dated())),
         }
     }
 

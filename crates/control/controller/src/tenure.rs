@@ -130,6 +130,12 @@ impl Tenure {
         added
     }
 
+    /// The prefixes that became rows, or stopped being rows, in the middle of some seconds.
+    pub fn changed_within(&self, seconds: &Range<Epoch>) -> HashSet<IpNet> {
+        let within = self.changes.iter().filter(|it| seconds.start < it.from && it.from < seconds.end);
+        within.flat_map(|it| it.added.iter().chain(&it.removed)).map(|(_, prefix)| *prefix).collect()
+    }
+
     /// The rows that a customer has lost since some second.
     pub fn lost_since(&self, customer: &str, since: Epoch) -> impl Iterator<Item = IpNet> {
         let lost = self.changes.iter().filter(move |it| it.from > since).flat_map(|it| &it.removed);

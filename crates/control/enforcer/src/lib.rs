@@ -17,6 +17,7 @@ mod listed;
 mod listings;
 mod meter;
 mod metrics;
+mod outgoing;
 mod pollers;
 mod provisional;
 mod saver;

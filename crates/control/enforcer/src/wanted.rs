@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Filter, Instant, NodeName, Plan, Role, Time};
+use floodwall_model::{ClassSet, EVERYWHERE, Filter, Instant, NodeName, Plan, Role, Time};
 use floodwall_node::RuleFeed;
 use floodwall_policy::{self as policy, Forbidden, Guard, is_fresh};
 use floodwall_wire::edge::{Orphan, Queued};
@@ -15,6 +15,7 @@ use floodwall_wire::rules::{Advice, Provisional, ProvisionalFilter, RuleUpdate};
 use floodwall_wire::veto::Vetoes;
 use ipnet::IpNet;
 
+use crate::outgoing::Outgoing;
 use crate::provisional::{Awaiting, ByTarget, Provisionals};
 
 pub(crate) type Filters = BTreeMap<IpNet, Arc<Filter>>;
@@ -85,6 +86,7 @@ pub(crate) struct Order {
 pub(crate) struct Wanted {
     me: NodeName,
     guard: Arc<Guard>,
+    pub(crate) outgoing: Outgoing,
     /// The version of the plan behind the guard.
     plan: u64,
     /// The plan no longer has this node. It will hear of no rule's end, so it must hold no filter.
@@ -119,6 +121,7 @@ impl Wanted {
         let mut wanted = Self {
             me,
             guard: Guard::new(plan).into(),
+            outgoing: Outgoing::default(),
             plan: plan.version,
             is_retired: false,
             version: None,
@@ -150,14 +153,24 @@ impl Wanted {
         self.changed = true;
     }
 
-    pub(crate) fn handle_plan(&mut self, plan: &Plan) {
+    pub(crate) fn handle_plan(&mut self, plan: &Plan, now: Time) {
         let (was_retired, earlier) = (self.is_retired, self.guard.clone());
         self.follow_members(plan);
         (self.guard, self.plan) = (Guard::new(plan).into(), plan.version);
         let changed = self.guard.differs_in(&earlier);
-        let is_due = |target: &IpNet| {
-            self.is_retired != was_retired || !policy::touching(&changed, *target).is_empty()
-        };
+        self.outgoing.handle_plan(earlier, plan, now);
+        self.handle_time(now);
+        self.refresh_in(if self.is_retired == was_retired { &changed } else { &EVERYWHERE });
+    }
+
+    pub(crate) fn handle_time(&mut self, now: Time) {
+        while let Some(changed) = self.outgoing.poll_change(&self.guard, now) {
+            self.refresh_in(&changed);
+        }
+    }
+
+    fn refresh_in(&mut self, changed: &[IpNet]) {
+        let is_due = |target: &IpNet| !policy::touching(changed, *target).is_empty();
         let targets: Vec<_> =
             self.committed.keys().chain(self.provisional.by_target.keys()).copied().filter(is_due).collect();
         targets.into_iter().for_each(|target| self.refresh(target));
@@ -502,8 +515,11 @@ impl Wanted {
         }
     }
 
-    /// Whatever a controller says, a filter spares all that this node's plan spares.
+    /// Whatever a controller says, a filter spares all that this node's plan spares. A committed one may wait for its second.
     fn check(&self, filter: Arc<Filter>) -> Result<Arc<Filter>, Forbidden> {
-        Ok(self.guard.correct(&filter)?.map_or(filter, Arc::new))
+        let (newest, in_force) = (self.guard.correct(&filter), self.outgoing.in_force());
+        let waits = |_: &&Guard| newest != Ok(None) && self.committed.contains_key(&filter.target);
+        let earlier = in_force.filter(waits).map(|guard| guard.correct(&filter)).filter(Result::is_ok);
+        Ok(earlier.unwrap_or(newest)?.map_or(filter, Arc::new))
     }
 }

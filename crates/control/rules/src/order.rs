@@ -57,6 +57,16 @@ impl Measure {
         if let Self::Step { step, .. } = self { step } else { Mitigation::Filter }
     }
 
+    /// Whether an order that was given for this customer holds in a row. Nobody forced a step on the next owner.
+    pub fn stands_in(self, row: &Row, customer: &str) -> bool {
+        match self {
+            Self::Step { step, .. } if row.customer != customer => {
+                Self::Step { step, is_forced: false }.is_accepted_by(row)
+            }
+            _ => self.is_accepted_by(row),
+        }
+    }
+
     pub(crate) fn is_accepted_by(self, row: &Row) -> bool {
         matches!(self, Self::Step { is_forced: true, .. })
             || row.escalation.threshold(self.step()) != Threshold::Never

@@ -84,7 +84,7 @@ pub(crate) fn files(client: &Client, version: Option<u64>) -> Result<PlanFiles> 
 }
 
 /// The plans, among which is the one that the folder is based on, if that is on record.
-fn listed(config: &Config, client: &Client) -> Result<Plans> {
+pub(crate) fn listed(config: &Config, client: &Client) -> Result<Plans> {
     client.get(Route::new("plans").maybe("with", config.base().map(|digest| format!("{digest:016x}"))))
 }
 
@@ -94,6 +94,12 @@ fn base<'a>(config: &Config, plans: &'a Plans) -> Option<&'a PlanRecord> {
         Some(digest) => reload::digest(&plan.digest).ok() == Some(digest),
         None => plan.version == 1,
     })
+}
+
+/// Whether nothing but single rows has changed since that plan.
+pub(crate) fn lacks_only_rows(config: &Config, plans: &Plans) -> bool {
+    let since = |base: u64| plans.plans.iter().filter(move |it| it.version > base);
+    base(config, plans).is_some_and(|base| since(base.version).all(|it| it.only_rows))
 }
 
 /// That plan's files, if they are kept.

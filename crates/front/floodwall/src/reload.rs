@@ -123,7 +123,7 @@ pub(crate) fn check_files_based(config: &Config) -> Result<Option<Plans>> {
     }
     let ask = || {
         let client = Client::new(config)?;
-        anyhow::Ok((client.get::<Plans>(Route::new("plans"))?, differences(config, &client)?))
+        anyhow::Ok((plan::listed(config, &client)?, differences(config, &client)?))
     };
     let answer = ask();
     ensure!(
@@ -139,8 +139,9 @@ pub(crate) fn check_files_based(config: &Config) -> Result<Option<Plans>> {
         return Ok(None);
     };
     config.secrets().note_revoked(&plans.revoked_tokens)?;
+    // No node takes its rows from a bundle that is out of date, and a program may change them faster than a folder can follow.
     ensure!(
-        !tried.stale,
+        !tried.stale || plan::lacks_only_rows(config, &plans),
         "this folder is not based on plan {}, which is in force, so its bundles could undo what was changed since; run \
          `floodwall plan DIR pull` first, or for a restore, stop the controllers and run `floodwall restore DIR`",
         tried.version
@@ -182,6 +183,7 @@ pub(crate) fn dry_run(cluster: &Cluster, config: &Config, client: &Client) -> Re
         return output::json(&tried);
     }
     print_differences(&tried.differences)?;
+    print_orders(&tried)?;
     if let Some(removal) = &tried.removal {
         output::line(format!("A reload needs --allow-removal: {removal}."))?;
     }
@@ -209,6 +211,7 @@ pub(crate) fn await_effect(client: &Client, reloaded: &Reloaded) {
 pub(crate) fn report(cluster: &Cluster, client: &Client, reloaded: &Reloaded) -> Result<()> {
     if !cluster.json {
         print_differences(&reloaded.differences)?;
+        print_orders(reloaded)?;
     }
     let from = Time::start_of(reloaded.from);
     await_effect(client, reloaded);
@@ -221,6 +224,10 @@ pub(crate) fn report(cluster: &Cluster, client: &Client, reloaded: &Reloaded) ->
             output::line(format!("Nothing changed: the cluster has these files as plan {version}."))
         }
     }
+}
+
+fn print_orders(Reloaded { orders, .. }: &Reloaded) -> Result<()> {
+    orders.iter().try_for_each(|order| output::line(format!("note: in the rule on {order}")))
 }
 
 pub(crate) fn print_differences(all: &Differences) -> Result<()> {

@@ -44,8 +44,8 @@ impl Contributions {
         self.iter().map(|(_, held)| held)
     }
 
-    pub(crate) fn values_mut(&mut self) -> impl Iterator<Item = &mut Contribution> {
-        self.0.iter_mut().flatten().map(|(_, held)| held)
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (&StreamId, &mut Contribution)> {
+        self.0.iter_mut().flatten().map(|(stream, held)| (&*stream, held))
     }
 }
 

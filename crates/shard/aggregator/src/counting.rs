@@ -142,9 +142,7 @@ impl Counting<'_> {
                 .for_each(|it| it.set_outlook(stream, delta.sequence, &gaps));
         }
         for close in delta.closes {
-            if let Some(window) = self.windows.open(close.epoch, now) {
-                window.add_close(stream, delta.sequence, close, now.instant);
-            }
+            self.windows.add_close(stream, delta.sequence, close, now);
         }
         if !delta.attributions.is_empty() {
             self.intake.attributions.push((stream.0, delta.attributions));
@@ -155,7 +153,7 @@ impl Counting<'_> {
         for sketch in sketches {
             let sources = folded.iter().map(|folded| folded.source).collect();
             self.count(
-                Delivered { stream, sequence: Some(sequence), sources, sketch },
+                Delivered { stream, sequence: Some(sequence), sources, sketch, translated: None },
                 (sequence, read_at),
                 now,
             );
@@ -199,7 +197,13 @@ impl Counting<'_> {
                 Ruling::Count(Delivery { stream, sequence, read_at, parcel }) => {
                     for sketch in parcel.sketches {
                         self.count(
-                            Delivered { stream, sequence: None, sources: Vec::new(), sketch },
+                            Delivered {
+                                stream,
+                                sequence: None,
+                                sources: Vec::new(),
+                                sketch,
+                                translated: None,
+                            },
                             (sequence, read_at),
                             now,
                         );

@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
 
-use floodwall_model::{Epoch, Plan};
+use floodwall_model::{Count, Epoch, Plan};
 use floodwall_sketch::{Sketch, Snapshot};
 use floodwall_wire::dual::Source;
 
 use crate::streams::StreamId;
+use crate::windows::Fit;
 
 /// A sketch, and where it came from.
 pub(crate) struct Delivered {
@@ -20,6 +21,16 @@ pub(crate) struct Delivered {
     /// Those that may be summed in it, unless it is a parcel's.
     pub(crate) sources: Vec<Source>,
     pub(crate) sketch: Sketch,
+    /// Set if that is what one window takes of a sketch under another plan.
+    pub(crate) translated: Option<Translated>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Translated {
+    /// The version of the window's plan. `None` if that is forgotten, and nothing is left.
+    pub(crate) plan: Option<u64>,
+    pub(crate) left_out: Count,
+    pub(crate) fit: Fit,
 }
 
 /// What keeping a sketch costs beside its entries.

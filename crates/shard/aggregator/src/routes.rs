@@ -1,9 +1,9 @@
 //! Which plans send each address to the same shard.
 //!
 //! A collector that has missed a plan goes on dividing its records the old way. If rows have moved, its copy of a
-//! router counts on one shard while another collector's counts on the next, and neither shard can see that. So a
-//! window's counts take only blocks that were routed as the window's own plan routes. The others are *strays*.
-//! Detection still sees those, since it never adds shards up.
+//! router counts on one shard while another collector's counts on the next, and neither shard can see that. Blocks
+//! that were routed otherwise than their window's own plan routes are *strays*. A window takes only some of their counts, so any
+//! other copy is preferred. Detection sees them whole, since it never adds shards up.
 
 use std::collections::BTreeMap;
 

@@ -23,7 +23,7 @@ const CHANGES: TableDefinition<(), u64> = TableDefinition::new("changes");
 /// What a difference costs on disk and at a start, beside its bytes.
 const STEP_BYTES: usize = 1000;
 /// More than controllers ever offer.
-const MOST_PLANS: usize = 1000;
+const MOST_PLANS: usize = 5000;
 
 /// What makes the cache hold some plans.
 pub(crate) struct Addition {

@@ -78,9 +78,9 @@ impl Publisher {
         [self.offered.first(), self.offered.last()].into_iter().flatten().map(|it| it.id).collect()
     }
 
-    pub(crate) fn offer(&self) -> Option<Message> {
+    pub(crate) fn offer(&self, closed: u64) -> Option<Message> {
         let ids = self.ids();
-        (!ids.is_empty()).then_some(Message::FromController(FromController::Offer(ids)))
+        (!ids.is_empty()).then_some(Message::FromController(FromController::Offer(ids, closed)))
     }
 
     pub(crate) fn voucher(&self, signer: &Signer) -> Message {

@@ -58,7 +58,7 @@ impl Relay {
     }
 
     fn offer(&self) -> Message {
-        Message::FromController(FromController::Offer(self.offered.clone()))
+        Message::FromController(FromController::Offer(self.offered.clone(), 0))
     }
 }
 

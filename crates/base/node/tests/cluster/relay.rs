@@ -94,7 +94,8 @@ async fn one_replicas_word_changes_no_plan() {
     wait_ms(3000).await;
     for (key, signature) in [(own.public_key(), signature), (real.key, real.signature)] {
         let voucher = FromController::Voucher(Voucher { offer: offer.clone(), root, key, signature });
-        for message in [voucher, FromController::Offer(offer.clone()), FromController::Plan(bytes.clone())] {
+        for message in [voucher, FromController::Offer(offer.clone(), 0), FromController::Plan(bytes.clone())]
+        {
             assert!(breached.net.send(COLLECTOR, &Message::FromController(message)));
             wait_ms(500).await;
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use floodwall_model::{Class, Count, Plan, Row, subnet_of};
+use floodwall_model::{Class, Count, Epoch, Plan, Row, subnet_of};
 use ipnet::IpNet;
 
 use super::{Entry, SEVERAL_PLANS, Sketch, Writer};
@@ -47,6 +47,22 @@ impl Sketch {
             }
         }
         self
+    }
+
+    /// The same counts for one window, as if they had been made under another plan.
+    pub fn relabelled(&self, epoch: Epoch, plan: u64) -> Self {
+        self.repeated(epoch..epoch + 1, plan)
+    }
+
+    /// For one window, the entries that pass a test, and the links if they are wanted. It is of no one plan.
+    pub fn sifted(&self, epoch: Epoch, keeps: impl Fn(&Entry) -> bool, has_links: bool) -> Self {
+        let mut kept = Writer::new(self.layout);
+        self.for_each(|entry| {
+            if keeps(&entry) {
+                kept.push_any(entry.target, entry.floor, entry.lines);
+            }
+        });
+        kept.finish(epoch..epoch + 1, SEVERAL_PLANS).with_links(self.links.clone().filter(|_| has_links))
     }
 
     /// The entries whose targets pass a test, and the others with the links. Those may be added to any plan's.

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use floodwall_config::{LimitTable, RowKey, Scope, Sheet, SourceFile, parse_customers};
 use floodwall_controller::{Amendment, Base, Error, Files, Handle, PackedTexts, Rejection, Reloaded, Route};
-use floodwall_model::{Plan, Plans};
+use floodwall_model::{Class, Plan, Plans, Time};
+use floodwall_rules::{Block, Command};
 use ipnet::IpNet;
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, host, plan};
+use crate::harness::{Cluster, REPLICAS, host, plan};
 use crate::plans::deed;
 
 fn source(text: String) -> SourceFile {
@@ -167,4 +168,71 @@ async fn amendments_wait_for_whole_files_and_not_for_ever() {
     assert_eq!(controller.with_amendments_held(held).await, [false, true]);
     controller.with_amendments_held(async {}).await;
     assert!(amend(controller, "bolt", subnet(3), Some(5)).await.is_ok());
+}
+
+/// Raises or lowers the flooded row's limit as the last of many changes, so that it is gathered. Then only the survivor runs.
+async fn amend_before_an_outage(cluster: &mut Cluster, pps: u32) -> Reloaded {
+    let [leader, survivor, other] = cluster.roles();
+    let controller = cluster.controllers[leader].clone();
+    for number in 0..30 {
+        amend(&controller, "bolt", subnet(number), Some(5)).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+    }
+    let mut row = plan("acme").customers.rows()[0].clone();
+    let amendment = prepare(&controller, "acme", row.prefix, Some(pps)).await.unwrap();
+    row.limits.host.pps = pps.into();
+    let rows = [(row.prefix, Some(row))].into_iter().collect();
+    let done = controller.amend(deed("set-row"), Amendment { rows, ..amendment }).await.unwrap();
+    [leader, other].into_iter().for_each(|name| cluster.kill(name));
+    assert!(cluster.controllers[survivor].registry(|it| it.gathered().is_some()));
+    done
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_acknowledged_change_reaches_the_nodes_in_time_though_the_controllers_then_lose_their_majority() {
+    let mut cluster = cluster(7).await;
+    let done = amend_before_an_outage(&mut cluster, 1_000_000).await;
+    sleep(Duration::from_millis(Time::start_of(done.from - 1).ms_since(cluster.world.now()) as u64)).await;
+    for (name, (plan, _)) in cluster.held.lock().unwrap().iter() {
+        assert_eq!((plan.version, plan.from), (done.version, done.from), "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn controllers_that_may_not_vote_yet_refuse_just_the_filters_that_an_acknowledged_change_forbids() {
+    for (pps, is_blocked) in [(1_000_000, false), (500, true)] {
+        let mut cluster = cluster(8).await;
+        let [_, survivor, other] = cluster.roles();
+        amend_before_an_outage(&mut cluster, pps).await;
+        [survivor].into_iter().chain(REPLICAS).for_each(|name| cluster.kill(name));
+        sleep(Duration::from_secs(10)).await;
+        for name in REPLICAS.into_iter().chain([survivor, other]) {
+            cluster.start(name).await;
+        }
+        sleep(Duration::from_secs(5)).await;
+        assert!(cluster.controllers[survivor].leader().is_none());
+        cluster.flood(host(7));
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(cluster.filters().contains_key(&host(7)), is_blocked);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_audit_log_has_each_order_that_a_change_hands_over_or_ends() {
+    let cluster = cluster(9).await;
+    let controller = &cluster.controllers["c0"];
+    let wide = "10.0.0.0/16".parse().unwrap();
+    amend(controller, "bolt", wide, Some(5)).await.unwrap();
+    controller.command(Command::Block(Block::new(subnet(1), Class::Udp.into(), None, "ana"))).await.unwrap();
+    for (name, prefix, pps) in [("cole", subnet(1), Some(5)), ("bolt", wide, None), ("cole", subnet(1), None)]
+    {
+        amend(controller, name, prefix, pps).await.unwrap();
+    }
+    let told = controller.access(|it| {
+        Vec::from_iter(it.log().filter(|it| it.action.ends_with("-order")).map(|it| it.subject.clone()))
+    });
+    assert_eq!(told.len(), 2, "{told:?}");
+    for fate in ["by ana passes from bolt to cole", "by ana ends"] {
+        assert!(told.iter().any(|it| it.starts_with("10.0.1.0/24") && it.contains(fate)), "{told:?}");
+    }
 }

@@ -172,7 +172,7 @@ impl Rig {
         self.publish_plan();
     }
 
-    fn publish_plan(&mut self) {
+    pub(crate) fn publish_plan(&mut self) {
         self.plan.version += 1;
         for controller in &self.controllers {
             let plans = Plans::new(Arc::new(self.plan.clone()));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use floodwall_fakes::{Conditions, DiskImage, member};
-use floodwall_model::{Class, Filter, Role, Time, Volume};
+use floodwall_model::{Class, Filter, Role, Row, Time, Volume};
 use floodwall_wire::rules::RuleUpdate;
 use floodwall_wire::veto::Vetoes;
 use serde_json::Value;
@@ -531,4 +531,18 @@ async fn a_provisional_filter_that_a_committed_cover_stops_goes_at_the_settlemen
     wait_ms(1500).await;
     assert_eq!(rig.targets(), ["10.0.0.0/24", "10.0.9.7/32"]);
     assert_eq!(Vec::from_iter(rig.orphans().iter().map(|it| it.target)), [net("10.0.9.7/32")]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_committed_filter_lets_go_of_a_new_row_just_before_the_second_of_its_plan() {
+    let mut rig = holding(1, &["10.0.5.0/24"]).await;
+    let row =
+        Row { customer: "cole".into(), prefix: net("10.0.5.0/26"), ..rig.plan.customers.rows()[0].clone() };
+    rig.plan.change_rows([(row.prefix, Some(row))].into_iter().collect());
+    rig.plan.from = rig.world.now().epoch() + 6;
+    rig.publish_plan();
+    for (before_ms, spared) in [(400, 0), (100, 1)] {
+        wait_ms((Time::start_of(rig.plan.from).ms_since(rig.world.now()) - before_ms) as u64).await;
+        assert_eq!(rig.handle.filters()[0].filter.except.len(), spared);
+    }
 }

@@ -146,7 +146,7 @@ impl Ledger {
         let Some(rule) = self.rule(target).filter(|rule| !rule.orders.is_empty()).cloned() else { return };
         let Ok(permit) = policy::permit(plan, target) else { return };
         let (orders, spent): (Vec<_>, Vec<_>) = rule.orders.iter().cloned().partition(|order| {
-            order.until.is_none_or(|until| at < until) && order.measure.is_accepted_by(permit.row)
+            order.until.is_none_or(|until| at < until) && order.measure.stands_in(permit.row, &rule.customer)
         });
         if spent.is_empty() {
             return;

@@ -142,13 +142,14 @@ impl Counts {
             for (target, epoch) in needed {
                 self.rules.entry(target).and_modify(|it| it.note(epoch, Verdict::Flood, context.now.epoch()));
             }
-            ruled_for_totals = self.totals.named(&all, context.plan);
+            ruled_for_totals = self.totals.named(&all, context);
         }
         let mut counted = Counted { ruled_for_totals, is_all, unread, rules, alerts, unseen, cluster };
         for (target, epochs) in changes {
             if let Some(rule) = ledger.rule(target) {
-                if !self.totals.takes(target, &epochs, context.plan) {
-                    let seconds = epochs.iter().map(|epoch| (*epoch, None));
+                let left = self.totals.take(target, &epochs, context);
+                if !left.is_empty() || epochs.is_empty() {
+                    let seconds = left.iter().map(|epoch| (*epoch, None));
                     counted
                         .rules
                         .extend(self.count_rule(account, rule, seconds, context).map(|it| (target, it)));
@@ -157,7 +158,7 @@ impl Counts {
                 counted.unseen.push(target);
             }
             if let Some(alert) = ledger.alert(target) {
-                self.totals.takes(target, &epochs, context.plan);
+                self.totals.take(target, &epochs, context);
                 let count =
                     self.alerts.entry(target).or_insert_with(|| Count::new(alert, alert.detected_at.epoch()));
                 epochs.iter().for_each(|epoch| {

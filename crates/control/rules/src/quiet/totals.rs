@@ -9,13 +9,17 @@ use ipnet::IpNet;
 use super::terms::{plan_in, terms};
 use crate::{Context, Ledger, Rule};
 
+/// By customer, the seconds that wait to be judged.
+type Changed = BTreeMap<String, BTreeSet<Epoch>>;
+/// A total's rules, and its verdicts on some seconds.
+type Judged<'a> = (Vec<&'a Rule>, BTreeMap<Epoch, Verdict>);
+
 #[derive(Debug, Default)]
 pub(super) struct Totals {
     targets: BTreeSet<IpNet>,
     /// Those that have only an alert for a total. It ends by its own proofs, but its record needs the total too.
     alerted: BTreeSet<IpNet>,
-    /// By customer, the seconds that wait to be judged.
-    changed: BTreeMap<String, BTreeSet<Epoch>>,
+    changed: Changed,
     /// When the shards were last told of the targets.
     named_in: Epoch,
 }
@@ -33,33 +37,46 @@ impl Totals {
         }
     }
 
-    /// Takes a target's changed seconds, if its rule or alert is for a total.
-    pub(super) fn takes(&mut self, target: IpNet, epochs: &[Epoch], plan: &Plan) -> bool {
-        let row = self
-            .targets
-            .get(&target)
-            .or(self.alerted.get(&target))
-            .and_then(|target| row_with_total(*target, plan));
-        row.inspect(|row| self.changed.entry(row.customer.clone()).or_default().extend(epochs)).is_some()
+    /// Takes those of a target's changed seconds in which its owner had a total, if its rule or alert is for one. Returns the rest.
+    pub(super) fn take(&mut self, target: IpNet, epochs: &[Epoch], context: Context<'_>) -> Vec<Epoch> {
+        let is_for_total = self.targets.contains(&target) || self.alerted.contains(&target);
+        let mut left = Vec::new();
+        for &epoch in epochs {
+            match is_for_total.then(|| row_with_total(target, plan_in(epoch, context))).flatten() {
+                Some(row) => _ = self.changed.entry(row.customer.clone()).or_default().insert(epoch),
+                None => left.push(epoch),
+            }
+        }
+        left
     }
 
-    /// Each changed total's rules, and its verdicts on the seconds that have changed.
-    pub(super) fn judge<'a>(
-        &mut self,
+    /// Each changed total's rules, and its verdicts on the seconds that have changed. A second has the owners of its own plan.
+    pub(super) fn judge<'a>(&mut self, account: &mut Account, context: Context<'a>) -> Vec<Judged<'a>> {
+        let mut by_plan = BTreeMap::<_, (&Plan, Changed)>::new();
+        for (name, epochs) in
+            account.take_changed_totals().into_iter().chain(std::mem::take(&mut self.changed))
+        {
+            // A second that is still unread when it is due says why the rules are held.
+            for epoch in epochs.into_iter().chain([context.now.epoch() - DUE_SECONDS]) {
+                let plan = plan_in(epoch, context);
+                let (_, changed) = by_plan.entry(plan.version).or_insert((plan, Changed::new()));
+                changed.entry(name.clone()).or_default().insert(epoch);
+            }
+        }
+        by_plan.into_values().flat_map(|it| self.judge_under(it, account, context)).collect()
+    }
+
+    fn judge_under<'a>(
+        &self,
+        (plan, changed): (&Plan, Changed),
         account: &mut Account,
         context: Context<'a>,
-    ) -> Vec<(Vec<&'a Rule>, BTreeMap<Epoch, Verdict>)> {
-        let Context { ledger, plan, .. } = context;
-        let mut changed = account.take_changed_totals();
-        std::mem::take(&mut self.changed)
-            .into_iter()
-            .for_each(|(name, epochs)| changed.entry(name).or_default().extend(epochs));
-        // A second that is still unread when it is due says why the rules are held.
-        changed.values_mut().for_each(|epochs| _ = epochs.insert(context.now.epoch() - DUE_SECONDS));
+    ) -> Vec<Judged<'a>> {
+        let ledger = context.ledger;
         let mut groups = BTreeMap::new();
         let rules = self.targets.iter().filter_map(|it| ledger.rule(*it));
         let alerts = self.alerted.iter().filter_map(|it| ledger.alert(*it));
-        for rule in rules.chain(alerts).take_while(|_| !changed.is_empty()) {
+        for rule in rules.chain(alerts) {
             if let Some(row) =
                 row_with_total(rule.target(), plan).filter(|it| changed.contains_key(&it.customer))
             {
@@ -67,7 +84,7 @@ impl Totals {
             }
         }
         let judge = |(row, rules): (&Row, Vec<&'a Rule>)| {
-            let newest = row.limits.total()?;
+            let total = (&*row.customer, row.limits.total()?);
             let (alerts, rules): (Vec<_>, Vec<_>) = rules.into_iter().partition(|it| it.is_alert());
             let terms =
                 Vec::from_iter(rules.iter().map(|rule| terms(rule, ledger.notes(rule.target()), plan)));
@@ -75,9 +92,6 @@ impl Totals {
                 // Until a target was picked, its traffic was part of what the rules left.
                 let standing = rules.iter().zip(&terms).filter(|(rule, _)| rule.detected_at.epoch() <= epoch);
                 let standing = Vec::from_iter(standing.map(|(rule, terms)| (rule.target(), terms)));
-                let then = row_with_total(row.prefix, plan_in(epoch, context))
-                    .filter(|it| it.customer == row.customer);
-                let total = (&*row.customer, then.and_then(|it| it.limits.total()).unwrap_or(newest));
                 let alerted = alerts.iter().filter(|it| it.detected_at.epoch() <= epoch);
                 let alerted = Vec::from_iter(alerted.map(|it| it.target()));
                 let verdict = account.judge_total(total, epoch, &standing, &alerted);
@@ -102,13 +116,19 @@ impl Totals {
         std::mem::replace(&mut self.named_in, now) != now
     }
 
-    /// The targets, and some others that wait for their totals, by the shards that must read those.
-    pub(super) fn named(&self, others: &[IpNet], plan: &Plan) -> BTreeMap<ShardId, Vec<(IpNet, bool)>> {
+    /// The targets, and some others that wait for their totals, by the shards that must read those now or soon.
+    pub(super) fn named(
+        &self,
+        others: &[IpNet],
+        context: Context<'_>,
+    ) -> BTreeMap<ShardId, Vec<(IpNet, bool)>> {
         let mut named = BTreeMap::<_, Vec<_>>::new();
         let own = self.targets.iter().chain(&self.alerted).map(|it| (*it, true));
         for (target, is_own) in own.chain(others.iter().map(|it| (*it, false))) {
-            if let Some(row) = row_with_total(target, plan) {
-                named.entry(plan.home_of(&row.customer)).or_default().push((target, is_own));
+            let home = |plan: &Plan| Some(plan.home_of(&row_with_total(target, plan)?.customer));
+            let homes = [plan_in(context.now.epoch(), context), context.plan].into_iter().filter_map(home);
+            for home in BTreeSet::from_iter(homes) {
+                named.entry(home).or_default().push((target, is_own));
             }
         }
         named

@@ -12,6 +12,7 @@ mod misses;
 mod operator;
 mod provisional;
 mod quiet;
+mod replanning;
 mod replication;
 mod returning;
 mod reviews;

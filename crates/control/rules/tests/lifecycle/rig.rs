@@ -284,7 +284,20 @@ impl Rig {
         self.decider.handle_commit(context!(self));
     }
 
+    /// Puts and removes some rows, six seconds from now. Returns the second from which that holds.
+    pub(crate) fn change_rows(&mut self, put: &[Row], removed: &[&str]) -> Epoch {
+        let before = self.plan.clone();
+        let put = put.iter().map(|row| (row.prefix, Some(row.clone())));
+        self.plan.change_rows(put.chain(removed.iter().map(|it| (net(it), None))).collect());
+        (self.plan.version, self.plan.from) = (before.version + 1, self.now.epoch() + 6);
+        self.plans.push(Arc::new(self.plan.clone()));
+        self.ledger.apply_plan_in(&self.plan, &self.plan.differs_in(&before), self.now);
+        self.decider.handle_commit(context!(self));
+        self.plan.from
+    }
+
     pub(crate) fn apply(&mut self, command: Command) -> Result<Option<Arc<Rule>>, Refusal> {
+        self.ledger.follow_due_plans(&self.plans, self.now);
         let outcome = self.ledger.apply(&command, self.now, &self.plan);
         self.decider.handle_commit(context!(self));
         outcome

@@ -34,6 +34,17 @@ fn a_stale_folder_writes_no_bundles_while_the_cluster_can_tell() {
     assert_eq!(read(second.path(), "floodwall.toml"), before);
 }
 
+#[test]
+fn a_folder_that_lacks_only_changes_of_single_rows_can_change_the_nodes() {
+    let mut cluster = on_two_hosts();
+    cluster.start_all();
+    cluster.succeed(&["reload"]);
+    assert_eq!(ask(&cluster, "PUT", "customers/cirrus/rows/203.0.113.0/24", json!({})).0, 200);
+    cluster.succeed(&["add", "enforcer", "--on", OTHER_HOST]);
+    cluster.succeed(&["reload", "--merge"]);
+    assert!(in_force(&cluster, "customers").contains("cirrus"));
+}
+
 /// Runs a node from another folder than the cluster's, until it is dropped.
 struct Stray(std::process::Child);
 

@@ -10,7 +10,7 @@ use floodwall_sketch::{Sketch, Snapshot};
 use floodwall_wire::query::{Backing, Status};
 use floodwall_wire::replica::{Contribution, StreamCopy, WindowCopy};
 
-use super::{Windows, has_strays, plan_of};
+use super::{Windows, plan_of};
 use crate::Now;
 use crate::counts::Counts;
 use crate::dual::Arbiter;
@@ -73,8 +73,7 @@ impl Windows {
         streams: &mut Streams,
         now: Now,
     ) -> bool {
-        let strayed = copy.streams.iter().any(|stream| has_strays(&self.routes, epoch, &stream.contribution));
-        if (strayed && !copy.complete) || self.open(epoch, now).is_none() {
+        if self.open(epoch, now).is_none() {
             return false;
         }
         let own = self.ledgers.get_mut(&epoch).expect("opened above");
@@ -83,17 +82,17 @@ impl Windows {
         copied.sources.extend(copy.sources.iter().map(|(source, name)| (*source, streams.id(name))));
         for StreamCopy { collector, incarnation, included, contribution } in copy.streams {
             let stream = (streams.id(&collector), incarnation);
-            theirs.total += contribution.merged;
             *theirs.contributions.open(stream) = contribution;
             copied.deltas.insert(stream, included);
         }
+        theirs.total = sum.total;
         (theirs.counts, theirs.copied, theirs.revised) = (Counts::copied(sum), Some(copied), copy.revised);
         if copy.complete {
             theirs.status = Status::Complete;
         }
         // What came while the copy was on its way has not been added up yet.
         for delivered in own.counts.waiting() {
-            theirs.add(delivered, false, now.instant);
+            theirs.add(delivered, now.instant);
         }
         for (stream, contribution) in own.contributions.iter() {
             if let Some((sequence, close)) = contribution.close.clone() {
@@ -132,10 +131,12 @@ impl Windows {
                 // Its earlier life may have shown it so.
                 own.status = Status::Partial;
             }
+            own.is_renamed |= theirs.is_renamed;
             own.touch(now.instant);
-            let plan = plan_of(&self.plans, epoch, own);
-            own.counts.read_under(plan);
         }
+        self.conform(epoch, now.instant);
+        let own = self.ledgers.get_mut(&epoch).expect("opened above");
+        own.counts.read_under(plan_of(&self.translator.plans, epoch, own));
         is_better
     }
 }
@@ -165,7 +166,7 @@ mod tests {
         let (customers, members) = (Vec::new().into(), Vec::new().into());
         let plan = Plan { version: 1, from: 0, customers, shards: 1, members, policy: Policy::default() };
         let now = Now { instant: Instant(0), time: Time::start_of(1_000) };
-        let mut windows = Windows::new(&Plans::new(plan.into()), now);
+        let mut windows = Windows::new(&Plans::new(plan.into()), 0, now);
         windows.open(990, now).unwrap().lacks.push(Lack::Short(0));
         let (streams, sources) = Default::default();
         let copy = WindowCopy { complete: true, settled: true, revised: false, edition: 0, streams, sources };

@@ -1,21 +1,24 @@
 //! The recent windows of one shard, and how long they stay.
 
 mod copies;
+mod translation;
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeBounds, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Count, Epoch, Instant, Plan, Plans, ShardId, Time, UNSAVED_FOR};
+use floodwall_model::{Epoch, Instant, Plan, Plans, ShardId, Time, UNSAVED_FOR};
 use floodwall_sketch::Snapshot;
+use floodwall_wire::delta::Close;
 use floodwall_wire::query::Status;
 use floodwall_wire::replica::Contribution;
 use floodwall_wire::routing::Routing;
 use rangemap::RangeSet;
 
-use crate::counts::{Batches, Counts, Delivered};
-use crate::routes::Routes;
+pub(crate) use self::translation::Fit;
+use self::translation::Translator;
+use crate::counts::{Batches, Counts, Delivered, Translated};
 use crate::streams::StreamId;
 use crate::window::Window;
 use crate::{Now, minute_of};
@@ -42,8 +45,7 @@ const SETTLES_BY: Duration = Duration::from_secs(3);
 const MOST_WAITING_BYTES: usize = 2 << 20;
 
 pub(crate) struct Windows {
-    plans: Plans,
-    routes: Routes,
+    translator: Translator,
     batches: Batches,
     pub(crate) ledgers: BTreeMap<Epoch, Window>,
     /// Windows before this minute are gone, and are not made again.
@@ -72,10 +74,9 @@ pub(crate) fn oldest_kept(now: Now) -> Epoch {
 }
 
 impl Windows {
-    pub(crate) fn new(plans: &Plans, now: Now) -> Self {
+    pub(crate) fn new(plans: &Plans, shard: ShardId, now: Now) -> Self {
         Self {
-            plans: plans.clone(),
-            routes: Routes::new(plans),
+            translator: Translator::new(plans, shard),
             batches: Batches::default(),
             ledgers: BTreeMap::new(),
             horizon: first_horizon(now),
@@ -85,47 +86,82 @@ impl Windows {
         }
     }
 
-    /// Empties the windows that turn out to hold strays. Counts are sums, so all must go. Such a window falls
-    /// short of its closes, and is partial.
     pub(crate) fn set_plans(&mut self, plans: &Plans, now: Instant) {
-        self.plans = plans.clone();
-        self.routes.learn(plans);
-        for (epoch, window) in self.ledgers.iter_mut().filter(|(_, window)| window.status != Status::Complete)
-        {
-            if !window.contributions.values().any(|held| has_strays(&self.routes, *epoch, held)) {
-                continue;
+        self.translator.set_plans(plans);
+        Vec::from_iter(self.ledgers.keys().copied()).into_iter().for_each(|epoch| self.conform(epoch, now));
+    }
+
+    /// Translates what a window holds under other plans than its own. A complete one is final.
+    fn conform(&mut self, epoch: Epoch, now: Instant) {
+        let Some(window) = self.ledgers.get_mut(&epoch).filter(|it| it.status != Status::Complete) else {
+            return;
+        };
+        let (held, mut fits) = (window.named_by(), Vec::new());
+        let mut find = |(lowest, highest)| self.translator.find(epoch, lowest..=highest, held);
+        let of_sum = window.plans().and_then(&mut find);
+        for (stream, contribution) in window.contributions.iter_mut() {
+            if let Some((_, close)) = &mut contribution.close
+                && let Some(translation) = find((close.plan, close.plan))
+                && let Some(version) = translation.version()
+            {
+                close.plan = version;
+                fits.push((*stream, translation.fit));
             }
-            for held in window.contributions.values_mut() {
-                held.strayed |= has_strays(&self.routes, *epoch, held);
-                (held.merged, held.of_links, held.plans) = (Count::ZERO, Count::ZERO, None);
+        }
+        if let Some(translation) = of_sum {
+            let before =
+                window.counts.snapshot(plan_of(&self.translator.plans, epoch, window), &self.batches);
+            let (sum, fit) = translation.apply(before.sum(), epoch);
+            (window.total, window.counts) = (sum.total, Counts::copied(sum));
+            for (stream, contribution) in window.contributions.iter_mut() {
+                let is_foreign = |plans| Some(plans) != translation.version().map(|it| (it, it));
+                if contribution.plans.is_some_and(is_foreign) {
+                    contribution.plans = translation.version().map(|it| (it, it));
+                    fits.push((*stream, fit));
+                }
             }
-            (window.counts, window.total) = (Counts::default(), Count::ZERO);
+        }
+        for (stream, fit) in fits {
+            // A sibling may have shown it as complete under the other plan.
+            window.note_fit(stream, if window.was_taken_back { Fit::Short } else { fit });
             window.touch(now);
         }
     }
 
     pub(crate) fn is_stray(&self, epoch: Epoch, plan: u64) -> bool {
-        self.routes.is_stray(epoch, plan)
+        self.translator.routes.is_stray(epoch, plan)
     }
 
     /// Whether any of these windows has counts under a plan that is not in this lineage's history.
     pub(crate) fn was_undone(&self, epochs: Range<Epoch>) -> bool {
         let mut plans = self.ledgers.range(epochs).filter_map(|(_, window)| window.plans());
-        plans.any(|(lowest, highest)| self.routes.is_undone(lowest) || self.routes.is_undone(highest))
+        plans.any(|(lowest, highest)| {
+            self.translator.routes.is_undone(lowest) || self.translator.routes.is_undone(highest)
+        })
     }
 
     pub(crate) fn routing(&self, epoch: Epoch) -> Routing {
         let plans = self.ledgers.get(&epoch).and_then(Window::plans);
-        plans.map(|plans| Routing::of_window(epoch, self.routes.versions(plans))).unwrap_or_default()
+        plans
+            .map(|plans| Routing::of_window(epoch, self.translator.routes.versions(plans)))
+            .unwrap_or_default()
     }
 
     /// How many shards share a window. After a restore, it may have been counted on more than the plan of its second has.
     pub(crate) fn shards(&self, epoch: Epoch, window: &Window) -> ShardId {
-        window.plans().map_or(0, |plans| self.routes.shards(epoch, plans)).max(self.plans.at(epoch).shards)
+        window
+            .plans()
+            .map_or(0, |plans| self.translator.routes.shards(epoch, plans))
+            .max(self.translator.plans.at(epoch).shards)
     }
 
     pub(crate) fn horizon(&self) -> Epoch {
         self.horizon
+    }
+
+    /// The oldest window that it holds or may yet make.
+    pub(crate) fn oldest_possible(&self, now: Now) -> Epoch {
+        if self.has_forgotten { self.horizon } else { self.horizon.min(oldest_kept(now)) }
     }
 
     /// Makes room for the older windows that a sibling still holds open. Only for a replica that has not
@@ -206,14 +242,43 @@ impl Windows {
     pub(crate) fn add(&mut self, delivered: &Arc<Delivered>, now: Now) -> u64 {
         let mut revised = 0;
         for epoch in self.clip(&delivered.sketch.epochs, now) {
-            let is_stray = self.routes.is_stray(epoch, delivered.sketch.plan);
-            if let Some(window) = self.open(epoch, now) {
-                let was_revised = window.revised;
-                window.add(delivered, is_stray, now.instant);
-                revised += u64::from(window.revised && !was_revised);
+            if self.open(epoch, now).is_none() {
+                continue;
             }
+            let (window, version) =
+                (self.ledgers.get_mut(&epoch).expect("it is open"), delivered.sketch.plan);
+            let translation = self.translator.find(epoch, version..=version, window.named_by());
+            let translated = translation.filter(|_| !window.is_complete_under(version)).map(|it| {
+                let (sketch, fit) = it.apply(&delivered.sketch, epoch);
+                let (left_out, plan) =
+                    (delivered.sketch.carried().zip(sketch.carried(), u64::saturating_sub), it.version());
+                let sources = delivered.sources.clone();
+                Arc::new(Delivered {
+                    sketch,
+                    sources,
+                    translated: Some(Translated { plan, left_out, fit }),
+                    ..**delivered
+                })
+            });
+            let was_revised = window.revised;
+            window.add(translated.as_ref().unwrap_or(delivered), now.instant);
+            revised += u64::from(window.revised && !was_revised);
         }
         revised
+    }
+
+    pub(crate) fn add_close(&mut self, stream: StreamId, sequence: u64, mut close: Close, now: Now) {
+        let (epoch, version) = (close.epoch, close.plan);
+        if self.open(epoch, now).is_none() {
+            return;
+        }
+        let window = self.ledgers.get_mut(&epoch).expect("it is open");
+        let translation = self.translator.find(epoch, version..=version, window.named_by());
+        if let Some(it) = translation.filter(|_| !window.is_complete_under(version)) {
+            close.plan = it.version().unwrap_or(version);
+            window.note_fit(stream, it.fit);
+        }
+        window.add_close(stream, sequence, close, now.instant);
     }
 
     /// The ledger's entry for a stream, to note what became of a parcel. `None` for a copied window.
@@ -229,8 +294,9 @@ impl Windows {
     }
 
     pub(crate) fn snapshot(&mut self, epoch: Epoch) -> Snapshot {
-        let snapshot =
-            |window: &mut Window| window.counts.snapshot(plan_of(&self.plans, epoch, window), &self.batches);
+        let snapshot = |window: &mut Window| {
+            window.counts.snapshot(plan_of(&self.translator.plans, epoch, window), &self.batches)
+        };
         self.ledgers.get_mut(&epoch).map(snapshot).unwrap_or_default()
     }
 
@@ -280,10 +346,4 @@ fn plan_of(plans: &Plans, epoch: Epoch, window: &Window) -> Arc<Plan> {
     let counted_under = window.plans();
     let is_only_one = |plan: &&Arc<Plan>| counted_under == Some((plan.version, plan.version));
     window.counts.plan().into_iter().chain(plans.iter()).find(is_only_one).unwrap_or(plans.at(epoch)).clone()
-}
-
-fn has_strays(routes: &Routes, epoch: Epoch, contribution: &Contribution) -> bool {
-    contribution
-        .plans
-        .is_some_and(|(lowest, highest)| routes.is_stray(epoch, lowest) || routes.is_stray(epoch, highest))
 }

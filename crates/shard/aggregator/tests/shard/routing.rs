@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{Place, Plan, Plans, Row, RowsPrint, Time};
+use floodwall_model::{Place, Plan, Plans, Row, RowsPrint, ShardId, Time};
+use floodwall_sketch::{Breakdown, By, Key, Question, Scope};
 use floodwall_wire::query::{Backing, Reply, Request, Status, Subject};
 
 use crate::harness::{BACKGROUND, HOST_PPS, REPLICAS, Shard, minute_of, packets, plan, victim, window_of};
@@ -11,10 +12,9 @@ fn add_shard(plan: &mut Plan) {
     plan.shards += 1;
 }
 
-fn add_row(plan: &mut Plan, prefix: &str) {
-    let mut rows = plan.customers.rows().to_vec();
-    rows.push(Row { prefix: prefix.parse().unwrap(), ..rows[0].clone() });
-    plan.customers = rows.into();
+pub(crate) fn add_row(plan: &mut Plan, prefix: &str) {
+    let row = Row { prefix: prefix.parse().unwrap(), ..plan.customers.rows()[0].clone() };
+    plan.change_rows([(row.prefix, Some(row))].into_iter().collect());
 }
 
 /// Gives the bystander's subnet a row of its own, on the other shard.
@@ -34,11 +34,21 @@ fn move_bystander(plan: &mut Plan) {
     *plan = edits.into_iter().find(|edited| shard_of_bystander(edited) != before).unwrap();
 }
 
+/// Adds a shard, and gives the only row this home.
+fn add_shard_with_home(plan: &mut Plan, home: ShardId) {
+    add_shard(plan);
+    plan.move_rows([Place::whole(plan.customers.rows()[0].prefix, home)]);
+}
+
 #[tokio::test(start_paused = true)]
-async fn what_a_collector_counts_under_an_old_plan_is_left_out_only_if_rows_have_moved_since() {
+async fn what_a_collector_counts_under_an_old_plan_is_left_out_only_where_rows_have_moved_since() {
     let add_customer: fn(&mut Plan) = |plan| add_row(plan, "203.0.113.0/24");
     for sources in [&[][..], &[1]] {
-        for (change, counted) in [(add_customer, BACKGROUND), (add_shard, BACKGROUND / 2)] {
+        for (change, counted) in [
+            (add_customer, BACKGROUND),
+            (|plan| add_shard_with_home(plan, 0), BACKGROUND),
+            (|plan| add_shard_with_home(plan, 1), BACKGROUND / 2),
+        ] {
             let mut shard = Shard::start().await;
             shard.collectors[1].sources = sources.to_vec();
             let from = shard.change_plan(change);
@@ -53,9 +63,52 @@ async fn what_a_collector_counts_under_an_old_plan_is_left_out_only_if_rows_have
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_missed_plan_that_adds_no_row_costs_nothing_and_names_the_traffic_of_its_seconds() {
+    let rename: fn(&mut Plan) = |plan| {
+        let row = Row { customer: "bolt".into(), ..plan.customers.rows()[0].clone() };
+        plan.change_rows([(row.prefix, Some(row))].into_iter().collect());
+    };
+    let remove: fn(&mut Plan) = |plan| plan.customers = plan.customers.rows().to_vec()[..1].to_vec().into();
+    for (change, owner) in [(rename, "bolt"), (remove, "acme"), (|plan| plan.policy.budget += 1, "acme")] {
+        let mut shard = Shard::start().await;
+        shard.change_plan(|plan| add_row(plan, "203.0.113.0/24"));
+        (0..2).for_each(|collector| shard.tell_plans(collector));
+        shard.run(5.0).await;
+        shard.change_plan(change);
+        let start = shard.run_into_next_minute(80).await;
+        let by_customer = Breakdown { by: By::Customer, protocol: None, scope: Scope::All, limit: 9 };
+        let part = shard.part("a", Request::Minute(start, Question::rows(by_customer))).await;
+        assert_eq!(
+            (part.status, part.superseded, packets(&part)),
+            (Status::Complete, false, 60 * BACKGROUND)
+        );
+        assert_eq!(Vec::from_iter(part.findings.rows.iter().map(|it| &it.0)), [&Key::Customer(owner.into())]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_plan_that_comes_late_takes_only_a_removed_rows_counts_out_of_its_windows() {
+    let mut shard = Shard::start().await;
+    shard.change_plan(|plan| add_row(plan, "198.18.0.0/24"));
+    (0..2).for_each(|collector| shard.tell_plans(collector));
+    shard.collectors[0].flood = 1;
+    shard.run(12.0).await;
+    let from = shard.epoch() - 5;
+    shard.change_plan(|plan| {
+        plan.customers = plan.customers.rows().to_vec()[1..].to_vec().into();
+        plan.from = from;
+    });
+    shard.run(9.0).await;
+    for epoch in [from + 1, from + 7] {
+        let part = shard.part("a", window_of(epoch)).await;
+        assert_eq!((part.status, packets(&part)), (Status::Partial, 20));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_edit_of_prefixes_that_moves_an_address_leaves_out_what_was_counted_under_the_old_ones() {
     let mut shard = Shard::start().await;
-    shard.change_plan(add_shard);
+    shard.change_plan(|plan| add_shard_with_home(plan, 0));
     (0..2).for_each(|collector| shard.tell_plans(collector));
     shard.run(5.0).await;
     shard.collectors[1].sources = vec![1];
@@ -73,7 +126,10 @@ async fn counts_made_before_the_replica_heard_of_a_new_shard_are_taken_back_thou
     shard.run(5.0).await;
     let from = shard.epoch() - 2;
     assert_ne!(packets(&shard.part("a", window_of(from)).await), 0);
-    shard.change_plan(|plan| (plan.shards, plan.from) = (2, from));
+    shard.change_plan(|plan| {
+        add_shard_with_home(plan, 1);
+        plan.from = from;
+    });
     shard.run(6.0).await;
     let part = shard.part("a", window_of(from)).await;
     assert_eq!((part.status, packets(&part)), (Status::Partial, 0));

@@ -306,7 +306,7 @@ async fn a_minute_waits_for_the_flows_that_a_restarted_collectors_router_still_h
 #[tokio::test(start_paused = true)]
 async fn a_collector_on_an_old_plan_makes_windows_partial_from_the_new_plans_first() {
     let mut shard = Shard::start().await;
-    let from = shard.change_plan(|_| {});
+    let from = shard.change_plan(|plan| crate::routing::add_row(plan, "203.0.113.0/24"));
     shard.run(9.0).await;
     assert_complete(&mut shard, "a", from - 2..from).await;
     assert_eq!(missing(&shard.part("a", window_of(from)).await).len(), 2);

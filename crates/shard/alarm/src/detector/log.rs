@@ -179,6 +179,11 @@ impl Log {
         self.past.iter().any(|past| slice < past.end)
     }
 
+    /// The slice before which all of the past lies, if there is any.
+    pub(super) fn past_end(&self) -> Option<Slice> {
+        self.past.iter().map(|past| past.end).max()
+    }
+
     /// The shares of the past that reach `from`, with what each went to.
     pub(super) fn past_from(&self, from: Slice) -> impl Iterator<Item = (IpNet, &Share)> {
         let parts = self.past.iter().filter(move |past| from < past.end);

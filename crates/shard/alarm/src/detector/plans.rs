@@ -27,6 +27,8 @@ struct Earlier {
     until: Epoch,
     /// Where the next differs.
     changed: Arc<[IpNet]>,
+    /// The logs that lost their past as the next took effect, and the slice in which the last of that ended.
+    cleared: (Arc<[IpNet]>, Slice),
 }
 
 /// Those within the horizon, oldest first. There can be one for each second, and few of them bear on any one target.
@@ -47,6 +49,13 @@ impl EarlierPlans {
     fn last_with(&self, target: IpNet, said: impl Fn(&Plan) -> bool) -> Option<&Earlier> {
         touching(&self.changed, target).first()?;
         self.all.iter().rfind(|it| !touching(&it.changed, target).is_empty() && said(&it.plan))
+    }
+
+    /// Whether a change of rows has cleared some of a target's traffic from this slice on.
+    pub(super) fn have_cleared(&self, target: IpNet, from: Slice) -> bool {
+        self.all
+            .iter()
+            .any(|Earlier { cleared: (logs, end), .. }| from < *end && !touching(logs, target).is_empty())
     }
 
     /// Whether one of them has this version, and says of a target just what the plan in force does.
@@ -83,8 +92,7 @@ impl Detector {
         let plan = self.plans.at(self.now.epoch()).clone();
         let before = std::mem::replace(&mut self.plan, plan.clone());
         let changed: Arc<[_]> = plan.differs_in(&before).into();
-        let earlier = Earlier { plan: before.clone(), until: plan.from, changed: changed.clone() };
-        self.earlier_plans = EarlierPlans::of(self.earlier_plans.all.iter().cloned().chain([earlier]));
+        let mut cleared = (Vec::new(), Slice::MIN);
         let rows = plan.customers.rows().differing(before.customers.rows());
         let dissolved = rows.filter(|(_, [_, is])| is.is_none()).map(|(row, _)| row);
         let until = self.slice(Time::start_of(plan.from));
@@ -103,7 +111,12 @@ impl Detector {
             if !(is_host && owner.is_some()
                 || is_same && owner.is_some_and(|(_, row)| row.prefix == node.row))
             {
-                strays.extend(std::mem::take(&mut node.log).recent());
+                let log = std::mem::take(&mut node.log);
+                if let Some(end) = log.past_end() {
+                    cleared.0.push(prefix);
+                    cleared.1 = cleared.1.max(end);
+                }
+                strays.extend(log.recent());
             }
             (node.row, node.has_wider) = (owner.map_or(node.row, |(_, row)| row.prefix), true);
             let Some(track) = &mut node.track else { continue };
@@ -122,6 +135,9 @@ impl Detector {
             track.unjudged_from = Slice::MIN / 2;
             self.agenda.add(prefix, track, self.now);
         }
+        let cleared = (outermost(cleared.0).into(), cleared.1);
+        let earlier = Earlier { plan: before.clone(), until: plan.from, changed: changed.clone(), cleared };
+        self.earlier_plans = EarlierPlans::of(self.earlier_plans.all.iter().cloned().chain([earlier]));
         for piece in strays {
             if let Some(id) = customers.owner(piece.host) {
                 let place = self.tree.place_around(piece.host, customers.row(id));

@@ -272,12 +272,11 @@ impl Detector {
         })
     }
 
-    /// Whether a second's readings lack the past of a flood that is over, which no later proof may rest on.
+    /// Whether a second's readings lack a past that no later proof may rest on: that of a flood which is over, or of other rows.
     pub fn has_forgotten(&self, target: IpNet, epoch: Epoch) -> bool {
-        self.tree
-            .nodes
-            .get(&target)
-            .is_some_and(|node| node.log.forgot_before > Some(self.slices_of(epoch).start))
+        let start = self.slices_of(epoch).start;
+        self.tree.nodes.get(&target).is_some_and(|node| node.log.forgot_before > Some(start))
+            || self.earlier_plans.have_cleared(target, start)
     }
 
     /// The first second that is kept in which a target was over a limit.

@@ -408,7 +408,8 @@ impl Tree {
             (self.dissolved.iter().filter(|(rows, _)| inside(rows, target).next().is_some()))
                 .map(|(rows, until)| (inside(rows, target).collect(), *until))
                 .collect();
-        let has_node = self.nodes.contains_key(&target);
+        // The node of a row that has gone gets no more pieces.
+        let has_node = self.nodes.contains_key(&target) && super::level_of(row, target).is_some();
         for (prefix, node) in self.logs(target, row) {
             let (is_inside, is_aside) = (target.contains(&prefix), aside.within(prefix));
             let is_own = |to: IpNet, share: &Share| {

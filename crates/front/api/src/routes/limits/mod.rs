@@ -6,7 +6,7 @@ mod sight;
 pub mod suggest;
 mod totals;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 
 use floodwall_attacks::{Record, Search};
@@ -82,7 +82,7 @@ impl Period {
 
     /// Shows `reader` every slice that has saved traffic, oldest first.
     async fn read<R: Reader>(&self, api: &Api, mut reader: R) -> Result<(R, Saved), Error> {
-        let mut saved = Saved::default();
+        let (mut saved, tenure) = (Saved::default(), api.controller.registry(|it| it.tenure().clone()));
         for slice in self.slices() {
             let query::Peaks { rows: peaks, by_subject, held, .. } =
                 api.traffic.all_peaks(slice.clone()).await?;
@@ -90,6 +90,7 @@ impl Period {
                 continue;
             }
             saved.slices.push(slice.start);
+            let changed = tenure.changed_within(&slice);
             let visit = move || {
                 reader.handle_total(peaks.iter().map(|peak| peak.prefix).sum());
                 let mut hosts = BTreeMap::<RowId, BySubject>::new();
@@ -100,9 +101,10 @@ impl Period {
                         .into_iter()
                         .for_each(|id| hosts.entry(id).or_default().raise(peaks));
                 }
-                let busy = by_row(HeldPeaks::at_most(&peaks).0, reader.customers(), &mut saved.split_rows);
+                let busy =
+                    by_row(HeldPeaks::at_most(&peaks).0, reader.customers(), &changed, &mut saved.split_rows);
                 reader.handle_busy_rows(&busy);
-                reader.handle_held(by_row(held.0, reader.customers(), &mut saved.split_rows));
+                reader.handle_held(by_row(held.0, reader.customers(), &changed, &mut saved.split_rows));
                 for row in reader.rows_even_if_idle().into_iter().filter(|row| !busy.contains_key(row)) {
                     reader.handle_peaks(row, &slice, Peaks::default());
                 }
@@ -152,10 +154,12 @@ impl Saved {
 }
 
 /// A slice's peaks by the rows that own those addresses now. A row that is gone counts in the wider one around it. Its
-/// busiest second may have been that row's too, so the two are added.
+/// busiest second may have been that row's too, so the two are added. But if it has `changed` within the slice, that
+/// row's own peak has had its traffic.
 fn by_row(
     of_then: BTreeMap<IpNet, Peaks>,
     customers: &Customers,
+    changed: &HashSet<IpNet>,
     split: &mut BTreeSet<IpNet>,
 ) -> BTreeMap<RowId, Peaks> {
     let mut of_now = BTreeMap::<RowId, Peaks>::new();
@@ -167,8 +171,10 @@ fn by_row(
         let Some(id) = customers.covering(row) else { continue };
         let held = of_now.entry(id).or_default();
         let shares_subnet = row.prefix_len() > subnet_of(row.addr()).prefix_len();
-        let subnet = if shares_subnet { held[1] + subnet } else { held[1].larger(subnet) };
-        *held = [held[0].larger(host), subnet, held[2] + prefix];
+        let adds = !changed.contains(&row);
+        let join = |held: Volume, own, adds| if adds { held + own } else { held.larger(own) };
+        *held =
+            [held[0].larger(host), join(held[1], subnet, adds && shares_subnet), join(held[2], prefix, adds)];
     }
     of_now
 }
@@ -244,11 +250,12 @@ mod tests {
             ("10.2.0.0/24", 9),
         ];
         let mut split = BTreeSet::new();
-        let peaks = by_row(HeldPeaks::at_most(&saved.map(peak)).0, &customers, &mut split);
-        assert_eq!(
-            Vec::from_iter(peaks.values().map(|levels| levels.map(|it| it.packets))),
-            [[400, 400, 410]]
-        );
+        for (changed, of_row) in [("10.9.0.0/24", 410), ("10.0.5.0/24", 400)] {
+            let changed = [changed.parse().unwrap()].into();
+            let peaks = by_row(HeldPeaks::at_most(&saved.map(peak)).0, &customers, &changed, &mut split);
+            let packets = Vec::from_iter(peaks.values().map(|levels| levels.map(|it| it.packets)));
+            assert_eq!(packets, [[400, 400, of_row]]);
+        }
         assert_eq!(Vec::from_iter(split), ["10.1.0.0/23".parse().unwrap()]);
     }
 }

@@ -10,6 +10,7 @@ use floodwall_model::Plan;
 use tokio::time::{Instant, sleep};
 
 use super::diff::Differences;
+use super::losses::orders;
 use super::reload::{Reloaded, answer};
 use super::texts::{InForce, MOST_ROWS, Texts};
 use crate::offload::offload;
@@ -64,10 +65,10 @@ pub(super) async fn amend(
 ) -> Result<Reloaded, Error> {
     let (asked, began) = (Arc::new((name, wish)), Instant::now());
     loop {
-        let (now, files, asked) = (InForce::read(api).await?, api.loaded.clone(), asked.clone());
+        let (now, own, asked) = (InForce::read(api).await?, api.clone(), asked.clone());
         let (seen, shared) = (now.version, api.clone());
-        let (amendment, differences) =
-            match offload(move || prepare(&files, &now, &asked.0, &asked.1)).await? {
+        let (amendment, differences, orders) =
+            match offload(move || prepare(&own, &now, &asked.0, &asked.1)).await? {
                 Ok(prepared) => prepared,
                 Err(Faulty { error, texts }) => {
                     // Only the whole file has the lines' true numbers.
@@ -81,10 +82,15 @@ pub(super) async fn amend(
             {
                 sleep(LONGEST_PAUSE.min(began.elapsed() / 4)).await;
             }
-            outcome => return answer(api, outcome?, differences, seen, None).await,
+            outcome => {
+                return Ok(Reloaded { orders, ..answer(api, outcome?, differences, seen, None).await? });
+            }
         }
     }
 }
+
+/// A change, what it makes differ, and the orders that it upsets.
+type Prepared = (Amendment, Differences, Vec<String>);
 
 /// A change after which the customer file could not be read.
 struct Faulty {
@@ -92,14 +98,9 @@ struct Faulty {
     texts: PackedTexts,
 }
 
-fn prepare(
-    files: &LoadedFiles,
-    now: &InForce,
-    name: &str,
-    wish: &Wish,
-) -> Result<Result<(Amendment, Differences), Faulty>, Error> {
+fn prepare(api: &Api, now: &InForce, name: &str, wish: &Wish) -> Result<Result<Prepared, Faulty>, Error> {
     let texts = now.packed()?;
-    let loaded = files.of(texts)?;
+    let loaded = api.loaded.of(texts)?;
     let read = |scope| {
         let excerpt = loaded.sheet.excerpt(&texts.revisions, name, scope);
         let rows =
@@ -163,7 +164,7 @@ fn prepare(
         rows,
         has_defaults,
     };
-    Ok(Ok((amendment, Differences::between(&now.plan, &plan, most(None)))))
+    Ok(Ok((amendment, Differences::between(&now.plan, &plan, most(None)), orders(api, &now.plan, &plan))))
 }
 
 fn key_of(name: &str, cells: &Cells) -> Result<RowKey, Error> {

@@ -75,10 +75,15 @@ pub struct PlanRecord {
     pub rows: usize,
     /// Its files can still be read.
     pub kept: bool,
+    /// It changed only one customer's rows, or moved rows between shards.
+    #[serde(default)]
+    pub only_rows: bool,
 }
 
 impl From<(&Revision, bool)> for PlanRecord {
-    fn from((Revision { version, digest, at, by, route, rows, .. }, kept): (&Revision, bool)) -> Self {
+    fn from(
+        (Revision { version, digest, at, by, route, rows, amended, .. }, kept): (&Revision, bool),
+    ) -> Self {
         Self {
             version: *version,
             digest: digest_text(*digest),
@@ -87,6 +92,7 @@ impl From<(&Revision, bool)> for PlanRecord {
             route: *route,
             rows: *rows,
             kept,
+            only_rows: amended.is_some() || *route == Route::Balanced,
         }
     }
 }

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
 
 use super::diff::Differences;
+use super::losses::orders;
 use super::merge::{merge, touched};
 use super::texts::{InForce, Texts};
 use super::{ChangesQuery, changes_of, digest_text};
@@ -102,6 +103,9 @@ pub struct Reloaded {
     pub stale: bool,
     /// In a dry run: why a reload would need `allow_removal`, or null.
     pub removal: Option<String>,
+    /// The operators' orders that the new plan ends, or hands to another customer.
+    #[serde(default)]
+    pub orders: Vec<String>,
     /// They were not the files in force. `diff` shows only how their plans differ, and so no notes, hooks or edges.
     pub files_differ: bool,
     /// How the files differ from the plan that was in force.
@@ -134,7 +138,7 @@ pub(in crate::routes) async fn reload(
 
 async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<Reloaded, Error> {
     let (now, shared, is_own) = (InForce::read(&api).await?, api.clone(), body.is_empty());
-    let (now, mut draft, own, differences, removal) = offload(move || {
+    let (now, mut draft, own, differences, removal, orders) = offload(move || {
         let (texts, based_on) = if is_own { own_files(&shared.config)? } else { posted_files(&now, body)? };
         let (base, route) = match based_on {
             Some(name) => (name.base()?, Route::Checked),
@@ -156,7 +160,8 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
         draft.touched = touched;
         let differences = Differences::between(&now.plan, draft.plan(), most(query.limit));
         let removal = LargeRemoval::between(&now.plan.customers, &draft.plan().customers);
-        Ok::<_, Error>((now, draft, own, differences, removal.map(|it| it.to_string())))
+        let orders = orders(&shared, &now.plan, draft.plan());
+        Ok::<_, Error>((now, draft, own, differences, removal.map(|it| it.to_string()), orders))
     })
     .await?;
 
@@ -173,6 +178,7 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
             from,
             stale,
             removal,
+            orders,
             files_differ,
             differences,
         });
@@ -207,7 +213,7 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
         // If this fails, the folder's next reload is refused as stale, which loses nothing.
         drop(offload(move || own.note_base(digest)).await);
     }
-    Ok(reloaded)
+    Ok(Reloaded { orders, ..reloaded })
 }
 
 async fn check_routers(api: &Api, draft: &Draft) -> Result<(), Error> {
@@ -261,6 +267,7 @@ pub(super) async fn answer(
         from,
         stale: false,
         removal: None,
+        orders: Vec::new(),
         files_differ: changed,
         differences,
     })

@@ -17,7 +17,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::diff::Differences;
 use super::digest_text;
-use super::losses::losses;
+use super::losses::{losses, orders};
 use super::reload::{Reloaded, commit, unconfirmed};
 use super::texts::InForce;
 use crate::offload::offload;
@@ -109,7 +109,8 @@ async fn attempt(
         return Err(unconfirmed(&removal));
     }
     let deed = Deed::new(actor, "sync", plan.differences.for_audit());
-    Ok(Synced { plan: commit(api, deed, draft, plan.differences, seen, query.limit).await?, notes })
+    let made = commit(api, deed, draft, plan.differences, seen, query.limit).await?;
+    Ok(Synced { plan: Reloaded { orders: plan.orders, ..made }, notes })
 }
 
 /// A dry run's answer, and the new plan unless nothing changes.
@@ -145,6 +146,7 @@ fn prepare(
         from: now.plan.from,
         stale: files_differ && !api.controller.registry(|it| it.accepts(base)),
         removal: removal.into_iter().chain(losses).reduce(|first, second| format!("{first}; {second}")),
+        orders: orders(api, &now.plan, new),
         files_differ,
         differences,
     };

@@ -3,6 +3,7 @@
 use floodwall_model::{ClassSet, Crossing, Epoch, Level, Time};
 use floodwall_wire::reading::CustomerExport;
 use ipnet::IpNet;
+use itertools::Itertools;
 
 use super::traffic::{Part, shares_of};
 use super::{Customer, LEAD_MS};
@@ -25,9 +26,11 @@ impl Customer {
 impl Detector {
     /// Takes the targets whose rules wait for their customers' totals, which are then read, and whether each was picked for that.
     pub fn handle_ruled_for_totals(&mut self, targets: &[(IpNet, bool)]) {
-        let (plan, now) = (self.plan.clone(), self.now);
-        for &(target, is_picked) in targets {
-            let row = plan.customers.row_around(target);
+        let (plans, now) = ([self.plan.clone(), self.plans.newest().clone()], self.now);
+        // A target's next owner is read from before it has it, so that no second goes unread.
+        for (&(target, is_picked), plan) in targets.iter().cartesian_product(&plans) {
+            let (row, is_picked) =
+                (plan.customers.row_around(target), is_picked && plan.version == plans[0].version);
             if let Some(customer) =
                 row.and_then(|it| self.watch_customer(&it.customer, now.plus_ms(-LEAD_MS)))
             {
