@@ -1,5 +1,7 @@
 //! Ten changes of rows a second, for longer than plans are kept, beside a flood and restarts.
 
+mod twins;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -31,13 +33,13 @@ fn follower(cluster: &Cluster) -> &Api {
     others.iter().find_map(|name| cluster.api(name)).unwrap()
 }
 
-/// Gives a prefix to bolt, or takes it away. Returns the second from which that holds.
-async fn amend(controller: &Handle, prefix: &str, is_put: bool) -> Result<Epoch, Error> {
+/// Gives a prefix to a customer, or takes it away. Returns the second from which that holds.
+async fn amend(controller: &Handle, customer: &str, prefix: &str, is_put: bool) -> Result<Epoch, Error> {
     controller.catch_up().await?;
     let (seen, texts) =
         controller.registry(|it| (it.version(), it.revision().unwrap().texts.clone().unwrap()));
     let sheet = Sheet::new(SourceFile { path: Default::default(), text: FILE.into() }).unwrap();
-    let (prefix, customer) = (prefix.parse().unwrap(), String::from("bolt"));
+    let (prefix, customer) = (prefix.parse().unwrap(), String::from(customer));
     let cells = is_put.then(|| [("customer".into(), customer.clone())].into());
     let excerpt = sheet.excerpt(&texts.revisions, &customer, Scope::Row(prefix));
     let (_, lines) = excerpt.edit([(RowKey::Prefix(prefix), cells)].into()).unwrap();
@@ -59,7 +61,7 @@ async fn write(cluster: &Cluster, seconds: Range<Epoch>, owners: &mut BTreeMap<E
             _ => (format!("10.0.{}.0/24", 100 + tenth % 101), tenth / 101 % 2 == 0),
         };
         let from = loop {
-            match amend(&follower(cluster).controller, &prefix, is_put).await {
+            match amend(&follower(cluster).controller, "bolt", &prefix, is_put).await {
                 Ok(from) => break from,
                 Err(_) => sleep(Duration::from_millis(50)).await,
             }
