@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::provisional::Awaiting;
 use crate::store::{FORMAT, Saved};
 
 /// A listing waits no longer for a disk that hangs.
@@ -42,7 +43,12 @@ impl Listed {
     }
 
     /// The saved set, with the filters of the last listing unless that is older, or the last program stopped in good order.
-    pub(crate) async fn recall(&self, saved: Option<Saved>, is_upgrade: bool) -> Option<Saved> {
+    pub(crate) async fn recall(
+        &self,
+        saved: Option<Saved>,
+        awaiting: &[Awaiting],
+        is_upgrade: bool,
+    ) -> Option<Saved> {
         let (mut last, seed) = (self.last.lock().await, self.seed);
         for serial in [0, 1] {
             let found = self.disk.with_unsynced(name(serial), move |file| read(&*file, seed)).await;
@@ -53,8 +59,13 @@ impl Listed {
         if is_upgrade || last.serial == 0 || saved.as_ref().is_some_and(|it| it.version > last.version) {
             return saved;
         }
-        let filters = last.filters.iter().map(|(filter, at)| (Filter::clone(filter), Some(*at))).collect();
-        Some(Saved { version: last.version, filters, vetoes: saved.map(|it| it.vetoes).unwrap_or_default() })
+        // A provisional filter that passed for a committed one would end with the first set that lacks it.
+        let ahead = std::collections::BTreeSet::from_iter(awaiting.iter().map(|it| it.filter.target));
+        let (mut filters, vetoes) = saved.map(|it| (it.filters, it.vetoes)).unwrap_or_default();
+        filters.retain(|(filter, _)| ahead.contains(&filter.target));
+        let listed = last.filters.iter().filter(|(filter, _)| !ahead.contains(&filter.target));
+        filters.extend(listed.map(|(filter, at)| (Filter::clone(filter), Some(*at))));
+        Some(Saved { version: last.version, filters, vetoes })
     }
 
     /// `version` is `None` until the edge has been given a set since the start.

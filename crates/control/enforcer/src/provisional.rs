@@ -24,7 +24,7 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 /// In a storm an enforcer runs with a cold cache, where a tree costs a miss at each level.
 pub(crate) type ByTarget<T> = HashMap<IpNet, T, FixedState>;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Awaiting {
     pub(crate) filter: Filter,
     /// The version of the rule set against which it was judged.
@@ -41,6 +41,9 @@ pub(crate) struct Awaiting {
     arrived_at: Time,
     #[serde(skip)]
     pub(crate) is_orphan: bool,
+    /// It is from this node's disk, which may be an old copy.
+    #[serde(skip)]
+    pub(crate) is_recalled: bool,
 }
 
 impl Awaiting {
@@ -50,7 +53,8 @@ impl Awaiting {
         now: Instant,
     ) -> Self {
         let warrants = warrant.map(|warrant| (filter.matching(), warrant)).into_iter().collect();
-        Self { filter, judged, since: now, is_large, is_cover, warrants, arrived_at, is_orphan: false }
+        let (is_orphan, is_recalled) = (false, false);
+        Self { filter, judged, since: now, is_large, is_cover, warrants, arrived_at, is_orphan, is_recalled }
     }
 
     fn is_overdue(&self, now: Instant) -> bool {
@@ -147,6 +151,11 @@ impl Provisionals {
             has_dropped: has_dropped(target),
         };
         self.by_target.iter().filter(|(_, awaiting)| awaiting.is_orphan).take(most).map(orphan).collect()
+    }
+
+    /// Those whose commit is overdue, or that were so in an earlier life.
+    pub(crate) fn lasting(&self, now: Instant) -> impl Iterator<Item = &Awaiting> + Clone {
+        self.by_target.values().filter(move |it| it.is_recalled || it.is_overdue(now))
     }
 
     /// Whether a filter is overdue, and no settlement has made it an orphan yet.

@@ -13,6 +13,7 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableErro
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::bequest::Bequest;
 use crate::pollers::Roster;
 
 pub(crate) const FORMAT: u32 = 4;
@@ -22,6 +23,8 @@ const CHANGES: TableDefinition<u64, &[u8]> = TableDefinition::new("changes");
 /// As JSON.
 const BINDING: Table = TableDefinition::new("binding");
 const POLLERS: Table = TableDefinition::new("pollers");
+/// As JSON, with its lineage.
+const BEQUEST: Table = TableDefinition::new("provisional");
 
 type Table = TableDefinition<'static, (), &'static [u8]>;
 
@@ -40,15 +43,20 @@ pub(crate) struct Change {
     pub(crate) removed: Vec<IpNet>,
 }
 
+/// What the disk had at the start.
+pub(crate) struct Found {
+    pub(crate) saved: Option<Saved>,
+    pub(crate) bound: Option<Settings>,
+    pub(crate) roster: Roster,
+    pub(crate) bequest: Bequest,
+}
+
 #[derive(Clone)]
 pub(crate) struct Store(Arc<ReopeningDatabase>, Lineage);
 
 impl Store {
     /// A full or failing disk must not keep an edge from blocking, so only another version's database is an error.
-    pub(crate) async fn open(
-        disk: &Disk,
-        lineage: Lineage,
-    ) -> Result<(Self, Option<Saved>, Option<Settings>, Roster), DiskError> {
+    pub(crate) async fn open(disk: &Disk, lineage: Lineage) -> Result<(Self, Found), DiskError> {
         let file = ReopeningDatabase::new(disk.clone(), "rules", FORMAT);
         let all = |database: &Database| {
             Ok((
@@ -56,12 +64,13 @@ impl Store {
                 read_rules(database)?,
                 read_binding(database)?,
                 read(database, POLLERS)?,
+                read::<String>(database, BEQUEST)?,
             ))
         };
-        let (found, saved, binding, roster) = match file.load(all).await {
+        let (found, saved, bound, roster, bequest) = match file.load(all).await {
             Err(error @ DiskError::Database { .. }) => {
                 tracing::error!(?error, "starting without the saved rules");
-                (lineage, None, None, None)
+                (lineage, None, None, None, None)
             }
             saved => saved?,
         };
@@ -69,7 +78,13 @@ impl Store {
         let saved = saved.map(|saved| {
             if found == lineage { saved } else { Saved { version: 0, vetoes: Vetoes::default(), ..saved } }
         });
-        Ok((Self(Arc::new(file), lineage), saved, binding, roster.unwrap_or_default()))
+        // No controller could open the warrants of another lineage.
+        let bequest = bequest.and_then(|json| serde_json::from_str::<(Lineage, _)>(&json).ok());
+        let bequest = bequest.filter(|(of, _)| *of == lineage).map(|(_, it)| it).unwrap_or_default();
+        Ok((
+            Self(Arc::new(file), lineage),
+            Found { saved, bound, roster: roster.unwrap_or_default(), bequest },
+        ))
     }
 
     pub(crate) fn save(&self, saved: Saved) -> Offloaded<Result<(), DiskError>> {
@@ -91,6 +106,15 @@ impl Store {
 
     pub(crate) fn save_last(&self, saved: &Saved) -> Result<(), DiskError> {
         self.0.write_last(|database| write_rules(database, saved, self.1))
+    }
+
+    pub(crate) fn save_bequest(&self, bequest: Arc<Bequest>) -> Offloaded<Result<(), DiskError>> {
+        let lineage = self.1;
+        self.0.write(move |database| write_bequest(database, &bequest, lineage))
+    }
+
+    pub(crate) fn save_last_bequest(&self, bequest: &Bequest) -> Result<(), DiskError> {
+        self.0.write_last(|database| write_bequest(database, bequest, self.1))
     }
 
     pub(crate) fn save_roster(&self, roster: Roster) -> Offloaded<Result<(), DiskError>> {
@@ -146,6 +170,11 @@ fn write_rules(database: &Database, saved: &Saved, lineage: Lineage) -> Result<(
     stamp::write(&transaction, lineage)?;
     transaction.delete_table(CHANGES)?;
     write(transaction, SAVED, saved)
+}
+
+fn write_bequest(database: &Database, bequest: &Bequest, lineage: Lineage) -> Result<(), redb::Error> {
+    let json = serde_json::to_string(&(lineage, bequest)).expect("filters have a JSON form");
+    write(database.begin_write()?, BEQUEST, &json)
 }
 
 fn write(transaction: WriteTransaction, table: Table, value: &impl Serialize) -> Result<(), redb::Error> {

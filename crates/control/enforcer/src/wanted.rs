@@ -237,6 +237,10 @@ impl Wanted {
             awaiting.since = instant;
             self.large.extend(awaiting.is_large.then_some(target));
             self.provisional.by_target.insert(target, awaiting);
+            // The saved set may be the later.
+            if let Some(veto) = self.vetoes.by_target.get(&target) {
+                self.provisional.handle_veto(target, veto);
+            }
             self.refresh(target);
         }
     }
@@ -270,7 +274,7 @@ impl Wanted {
 
     /// What the edge should hold, if that has changed. An enforcer that has heard of no filter gives no order.
     pub(crate) fn poll_order(&mut self) -> Option<Order> {
-        let has_provisional = self.provisional_count() > 0;
+        let has_provisional = self.provisional.by_target.values().any(|it| !it.is_recalled);
         let is_due =
             std::mem::take(&mut self.changed) && (self.version.is_some() || !self.changes.is_empty());
         is_due.then(|| Order {
@@ -341,6 +345,10 @@ impl Wanted {
 
     pub(crate) fn orphans(&self, most: usize, has_dropped: impl Fn(IpNet) -> bool) -> Vec<Orphan> {
         self.provisional.orphans(self.version.unwrap_or(0), most, has_dropped)
+    }
+
+    pub(crate) fn lasting_provisional(&self, now: Instant) -> impl Iterator<Item = &Awaiting> + Clone {
+        self.provisional.lasting(now)
     }
 
     pub(crate) fn has_overdue_filters(&self, now: Instant) -> bool {

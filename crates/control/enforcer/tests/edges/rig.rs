@@ -128,6 +128,10 @@ impl Rig {
         self.enforcer.abort();
         (&mut self.enforcer).await.unwrap_err();
         meanwhile(&self.world);
+        self.start_again().await;
+    }
+
+    pub(crate) async fn start_again(&mut self) {
         let (handle, run) =
             floodwall_enforcer::start(self.world.env(ENFORCER), self.settings.clone()).await.unwrap();
         (self.handle, self.enforcer) = (handle, tokio::spawn(run));

@@ -135,6 +135,33 @@ async fn a_provisional_filter_that_was_listed_outlasts_a_kill_until_the_controll
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_provisional_filter_keeps_its_warrant_through_a_stop_and_once_it_is_overdue_through_a_kill() {
+    for is_killed in [false, true] {
+        let mut rig = holding(1, &[A]).await;
+        wait_ms(1500).await;
+        rig.push(1, 0, filter(B, &[]));
+        wait_ms(if is_killed { 2500 } else { 100 }).await;
+        assert_eq!(listed(&rig).await, [A, B]);
+        if is_killed {
+            rig.restart(|_| {}).await;
+        } else {
+            rig.stop().await;
+            rig.start_again().await;
+        }
+        wait_ms(3000).await;
+        rig.change(1..2, &[], &[], rig.world.now());
+        wait_ms(1500).await;
+        assert_eq!(rig.targets(), [A, B]);
+        let orphans = rig.orphans();
+        assert_eq!(Vec::from_iter(orphans.iter().map(|it| it.target)), [net(B)]);
+        rig.dismiss(3, &orphans);
+        wait_ms(2500).await;
+        rig.restart(|world| world.isolate(ENFORCER)).await;
+        assert_eq!(listed(&rig).await, [A]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_listing_from_before_a_retirement_brings_no_filter_back() {
     let mut rig = holding(1, &[A]).await;
     assert_eq!(listed(&rig).await, [A]);
