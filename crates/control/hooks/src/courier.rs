@@ -306,8 +306,8 @@ impl Courier {
         }
         // A read needs a majority. So a leader that wakes from a pause learns here that it is deposed, and
         // does not announce a start whose end its successor has delivered.
-        let calls =
-            controller.read(|_, context| leads(controller).then(|| poll(context.ledger))).await.ok()??;
+        controller.catch_up().await.ok()?;
+        let calls = leads(controller).then(|| controller.peek(poll))?;
         let records = Vec::from_iter(calls.iter().filter_map(|call| match call {
             Call::Switch(Switch { subject, record, .. }) => Some((subject.clone(), *record)),
             _ => None,

@@ -85,27 +85,27 @@ impl EdgeView {
 impl Decider {
     /// The rules in force by target, then those being withdrawn. A target is listed once.
     pub fn rules(&self, context: Context<'_>) -> Vec<RuleView> {
-        self.listed(context).iter().map(|rule| self.view(rule, context)).collect()
+        self.listed(context).map(|rule| self.view(rule, context)).collect()
     }
 
     /// The rules behind those views, for a caller that views a storm's a few at a time.
-    pub fn listed(&self, context: Context<'_>) -> Vec<Arc<Rule>> {
+    pub fn listed<'a>(&self, context: Context<'a>) -> impl Iterator<Item = &'a Arc<Rule>> + use<'a> {
         let ledger = context.ledger;
         let reachable = self.edges.by_name.values().filter(|edge| edge.is_reachable(context.instant));
         let removed_through = reachable.filter_map(|edge| edge.version()).min().unwrap_or(u64::MAX);
         let mut listed = BTreeSet::new();
         let withdrawing = ledger
             .history()
-            .take_while(|rule| {
+            .take_while(move |rule| {
                 rule.ending.as_ref().is_some_and(|ending| {
                     ending.version > removed_through && context.now.ms_since(ending.at) < WITHDRAWING_MS
                 })
             })
-            .filter(|rule| {
+            .filter(move |rule| {
                 !rule.is_alert() && ledger.rule(rule.target()).is_none() && listed.insert(rule.target())
             });
 
-        ledger.rules().chain(withdrawing).cloned().collect()
+        ledger.rules().chain(withdrawing)
     }
 
     /// One of the ledger's alerts: a flood that is going on and not blocked.

@@ -81,7 +81,7 @@ async fn read(api: Api) -> Result<Bytes, Error> {
         let names = plan.customers.rows().names();
         text(&seconds, names, is_current.then_some(&rules))
     };
-    Ok(offload(write).await.into())
+    api.memory.keep(offload(write).await.into())
 }
 
 /// The latest of the `seconds` comes first. A customer whose traffic is not known is left out.

@@ -51,6 +51,9 @@ pub struct Api {
     config: Arc<Config>,
     live: Arc<routes::live::Live>,
     portraits: Arc<routes::describe::Portraits>,
+    memory: memory::Budgets,
+    /// Held while rules are viewed, for which evidence waits.
+    viewing: Arc<tokio::sync::Mutex<()>>,
     /// For work on whole customer files.
     plan_lane: memory::Lane,
     loaded: routes::plans::amend::LoadedFiles,
@@ -69,6 +72,8 @@ impl Api {
             turns: confine::Turns::default(),
             live: Arc::default(),
             portraits: Arc::default(),
+            memory: memory::Budgets::default(),
+            viewing: Arc::default(),
             plan_lane: memory::Lane::default(),
             loaded: Default::default(),
             history_lane: memory::Lane::default(),
@@ -89,7 +94,7 @@ impl Api {
         // A request meets these layers from the last to the first.
         routes
             .route_layer(middleware::from_fn(once::identify))
-            .route_layer(middleware::from_fn_with_state(memory::Budgets::default(), memory::bound))
+            .route_layer(middleware::from_fn_with_state(self.memory.clone(), memory::bound))
             .route_layer(middleware::from_fn_with_state(document.clone(), parameters::refuse_unknown))
             .route_layer(middleware::from_fn_with_state(self.clone(), confine::confine))
             .route_layer(middleware::from_fn_with_state(self.gate.clone(), auth::authorize))

@@ -2,8 +2,8 @@
 //!
 //! The HTTP server bounds the number of connections, so a small body or answer needs no account. A larger one is
 //! charged to a budget for as long as it is held, and is refused at once if the budget is spent. A body is charged
-//! as it arrives, so a client that promises much and sends little takes nothing from the others. Work that makes
-//! whole plans takes many times the size of its request, and runs one request at a time.
+//! as it arrives, so a client that promises much and sends little takes nothing from the others. A long listing
+//! [waits for room](Budgets::make_room) before it is built. Work that makes whole plans takes many times the size of its request, and runs one request at a time.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -30,6 +30,10 @@ const BODY_LIMIT: usize = MIB;
 const CUSTOMER_LIMIT: usize = 16 * MIB;
 /// The same for a request that carries a customer file.
 const FILES_LIMIT: usize = 128 * MIB;
+/// For all the answers that clients have yet to take, and so the longest answer.
+const ANSWERS: usize = 192 * MIB;
+/// For those that are being built, each of which takes so many times the size of its text.
+const BUILDING: (usize, usize) = (256 * MIB, 4);
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a request waits for its turn in a [`Lane`].
 const TURN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -40,13 +44,53 @@ pub(crate) struct Budgets {
     bodies: Arc<Semaphore>,
     files: Arc<Semaphore>,
     answers: Arc<Semaphore>,
+    building: Arc<Semaphore>,
 }
 
 impl Default for Budgets {
     fn default() -> Self {
-        let [bodies, files, answers] = [64 * MIB, FILES_LIMIT, 192 * MIB].map(|it| Semaphore::new(it).into());
-        Self { bodies, files, answers }
+        let [bodies, files, answers, building] =
+            [64 * MIB, FILES_LIMIT, ANSWERS, BUILDING.0].map(|it| Semaphore::new(it).into());
+        Self { bodies, files, answers, building }
     }
+}
+
+/// A share of a budget, which goes back when it is dropped.
+pub(crate) struct Room {
+    _share: Option<OwnedSemaphorePermit>,
+}
+
+impl Budgets {
+    /// Waits for room to build an answer of about so many bytes of text. It is refused now if it would be once it is built.
+    pub(crate) async fn make_room(&self, bytes: usize) -> Result<Room, Error> {
+        if bytes <= SMALL {
+            return Ok(Room { _share: None });
+        }
+        check_length(bytes)?;
+        let share = self.building.clone().acquire_many_owned((BUILDING.1 * bytes).min(BUILDING.0) as u32);
+        let share = timeout(TURN_TIMEOUT, share).await.ok().and_then(Result::ok);
+        let share = share.filter(|_| bytes <= self.answers.available_permits());
+        Ok(Room { _share: Some(share.ok_or_else(|| busy("large answers"))?) })
+    }
+
+    /// Takes room for what an answer holds while it is sent in pieces.
+    pub(crate) fn keep_room(&self, bytes: usize) -> Result<Room, Error> {
+        check_length(bytes)?;
+        let mut room = Charged((), None);
+        room.raise_to(bytes, &self.answers).map(|()| Room { _share: room.1 })
+    }
+
+    /// Charges an answer until its last copy has been sent.
+    pub(crate) fn keep(&self, answer: Bytes) -> Result<Bytes, Error> {
+        let Room { _share } = self.keep_room(answer.len())?;
+        Ok(Bytes::from_owner(Charged(answer, _share)))
+    }
+}
+
+/// Trying again cannot help an answer that is over the whole budget.
+fn check_length(bytes: usize) -> Result<(), Error> {
+    let why = || format!("the answer would be over {} MiB; ask for less", ANSWERS / MIB);
+    (bytes <= ANSWERS).then_some(()).ok_or_else(|| Error::Invalid(why()))
 }
 
 /// Bytes that give their share of a budget back when their last copy goes.
@@ -92,14 +136,13 @@ pub(crate) async fn bound(
         body.map_err(|_| Error::Invalid("the request's body took over a minute to arrive".into()))??;
 
     let (head, body) = next.run(Request::from_parts(head, body.into())).await.into_parts();
-    let Some(size) = body.size_hint().exact().filter(|size| *size > SMALL as u64) else {
+    if body.size_hint().exact().is_none_or(|size| size <= SMALL as u64) {
         return Ok(Response::from_parts(head, body));
-    };
+    }
     let bytes = axum::body::to_bytes(body, usize::MAX).await.expect("a body of known size is in memory");
-    let mut answer = Charged(bytes, None);
-    match answer.raise_to(size as usize, &budgets.answers) {
+    match budgets.keep(bytes.clone()) {
         Err(error) if only_reads || head.status.is_client_error() => Err(error),
-        _ => Ok(Response::from_parts(head, Bytes::from_owner(answer).into())),
+        kept => Ok(Response::from_parts(head, kept.unwrap_or(bytes).into())),
     }
 }
 
@@ -194,6 +237,20 @@ mod tests {
         assert!(timeout(Duration::from_secs(1), lane.run(work)).await.is_err());
         assert!(committed.await.is_err());
         assert_eq!(lane.run(async { Ok(7) }).await, Ok(7));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn long_answers_are_built_in_turn_and_none_is_built_that_could_not_be_kept() {
+        let budgets = Budgets::default();
+        let first = budgets.make_room(100 * MIB).await.unwrap();
+        assert!(timeout(Duration::from_secs(5), budgets.make_room(MIB)).await.is_err());
+        assert!(budgets.make_room(SMALL).await.is_ok());
+        drop(first);
+        let unread = budgets.keep_room(100 * MIB).unwrap();
+        assert!(matches!(budgets.make_room(100 * MIB).await, Err(Error::Unavailable(_))));
+        drop(unread);
+        assert!(budgets.make_room(100 * MIB).await.is_ok());
+        assert!(matches!(budgets.make_room(ANSWERS + 1).await, Err(Error::Invalid(_))));
     }
 
     #[tokio::test(start_paused = true)]

@@ -9,7 +9,6 @@ mod sieve;
 mod tenant;
 mod turns;
 
-use axum::Json;
 use axum::body::{Body, Bytes};
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::{StatusCode, Uri, header};
@@ -30,6 +29,8 @@ use crate::{Api, Error};
 
 /// The cause of a failure can name the carrier's nodes.
 const UNAVAILABLE: &str = "this cannot be answered just now";
+/// The longest answer that a customer gets, which is about 50,000 rows with room to spare.
+const LONGEST_SIFTED: usize = 48 << 20;
 
 /// Says whose a page is. One without it is shown to no customer.
 #[derive(Clone, PartialEq, Eq)]
@@ -68,12 +69,16 @@ pub(crate) async fn confine(
     match (response.status(), answer) {
         (StatusCode::OK, Answer::Json(fields)) => {
             let plans = api.controller.plans().ok_or_else(unavailable)?;
-            let body = axum::body::to_bytes(response.into_body(), usize::MAX).await;
+            let too_long = |_| Error::Invalid("the answer would be too long; ask for less".into());
+            let body = axum::body::to_bytes(response.into_body(), LONGEST_SIFTED).await.map_err(too_long)?;
+            // A tree of values takes more than a listing that is being built.
+            let room = api.memory.make_room(2 * body.len()).await?;
             let sift = move || {
-                let value = serde_json::from_slice(&body.ok()?).ok()?;
-                Some(Json(Sieve { tenant: &tenant, plans: &plans, now, fields }.pass(value)?).into_response())
+                let (value, _room) = (serde_json::from_slice(&body).ok()?, room);
+                serde_json::to_vec(&Sieve { tenant: &tenant, plans: &plans, now, fields }.pass(value)?).ok()
             };
-            offload(sift).await.ok_or_else(not_found)
+            let sifted = api.memory.keep(offload(sift).await.ok_or_else(not_found)?.into())?;
+            Ok(([(header::CONTENT_TYPE, "application/json")], sifted).into_response())
         }
         (StatusCode::OK, Answer::Stream) => {
             let sift = move |events| sift_events(&events, &tenant, &api);

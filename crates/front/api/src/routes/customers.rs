@@ -1,27 +1,35 @@
 //! Who owns what.
 
 use std::collections::{BTreeMap, HashSet};
+use std::convert::Infallible;
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::{Path, Query, State};
+use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use floodwall_config::{built_in_limits, named_limits, parse_network};
 use floodwall_model::{NodeName, Plan, Row, ShardId, Threshold};
+use futures_util::{StreamExt, stream};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
 
 use super::cluster::sparsest_rate;
 use super::most;
 use super::rule::Rate;
 use crate::advice::{SlowLimit, slow_limits};
+use crate::memory::Room;
 use crate::offload::offload;
 use crate::{Api, Error};
 
-/// A search for more rows than this can take as much memory as a plan.
-const SHORT_LIST: usize = 1000;
+/// A long list is written as its client takes it, so many rows at a time. Each is about so many bytes of text.
+const PIECE: (usize, usize) = (100, 600);
+/// What a search holds for each row that it finds. For one that is yet to be written, this stands for its part of the plan too.
+const BYTES_A_FIND: usize = 64;
 /// The rank of a row inside the network that is searched for.
 const NESTED: u8 = 200;
 
@@ -180,7 +188,7 @@ pub(super) async fn search(
     Query(query): Query<SearchQuery>,
 ) -> Result<Response, Error> {
     api.controller.catch_up().await?;
-    let (plan, is_long) = (api.plan()?, most(query.limit) > SHORT_LIST);
+    let plan = api.plan()?;
     let search = move || {
         let text = query.q.unwrap_or_default().trim().to_lowercase();
         let network = parse_network(&text).ok().or_else(|| floodwall_attacks::network_in(&text));
@@ -217,10 +225,31 @@ pub(super) async fn search(
         let is_by_address = found.first().is_some_and(|(rank, _): &(u8, &Row)| (3..=NESTED).contains(rank));
         let network = network.or(begun.filter(|_| is_by_address));
         let (matching, most) = (found.len(), most(query.limit));
-        // Each row is written as it is made, since it takes several times the memory of its text.
-        let rows = found.iter().take(most).map(|(_, row)| to_raw_value(&Prefix::new(row, &plan)));
-        let rows = rows.collect::<Result<_, _>>().expect("a row has a JSON form");
-        Ok(Json(Prefixes { more: matching > most, matching, network, rows }).into_response())
+        let rows = Vec::from_iter(found.iter().take(most).map(|(_, row)| row.prefix));
+        let rest = Prefixes { more: matching > most, matching, network, rows: Vec::new() };
+        let room = api.memory.keep_room(BYTES_A_FIND * rows.len() + PIECE.1 * rows.len().min(PIECE.0))?;
+        Ok(([(header::CONTENT_TYPE, "application/json")], written(rows, &rest, plan, room)).into_response())
     };
-    if is_long { api.plan_lane.run(offload(search)).await } else { offload(search).await }
+    offload(search).await
+}
+
+/// An answer that has these rows in place of its own, which are none.
+fn written(rows: Vec<IpNet>, rest: &Prefixes, plan: Arc<Plan>, room: Room) -> Body {
+    const OPENING: &str = r#"{"rows":["#;
+    let closing = serde_json::to_vec(rest).expect("it has a JSON form").split_off(OPENING.len());
+    let starts = (0..rows.len()).step_by(PIECE.0);
+    let pieces = starts.map(move |start| {
+        let (mut text, _room) = (Vec::new(), &room);
+        for (place, prefix) in rows.iter().enumerate().skip(start).take(PIECE.0) {
+            let row = plan.customers.row_around(*prefix).expect("it was found in this plan");
+            text.extend((place > 0).then_some(b','));
+            serde_json::to_writer(&mut text, &Prefix::new(row, &plan)).expect("a row has a JSON form");
+        }
+        text
+    });
+    let all = [OPENING.into()].into_iter().chain(pieces).chain([closing]);
+    Body::from_stream(stream::iter(all).then(async |piece: Vec<u8>| {
+        tokio::task::yield_now().await;
+        Ok::<_, Infallible>(piece)
+    }))
 }

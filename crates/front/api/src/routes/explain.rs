@@ -100,7 +100,8 @@ pub(super) async fn explain(
     let total = total(&api, row, view.as_ref(), doubt.is_none()).await;
     let targets: Vec<_> = targets.chain(total).collect();
 
-    let InForce { views, moment, paused, suppressions, .. } = in_force(&api).await?;
+    let (InForce { views, moment, paused, suppressions, .. }, _) =
+        in_force(&api, |rule| rule.target().contains(&address), usize::MAX).await?;
     // What is wider than its row is about another row's traffic.
     let is_own = |target: &IpNet| row.prefix.contains(target) && target.contains(&address);
     let takes = |rule: &floodwall_rules::Rule| {

@@ -115,8 +115,8 @@ impl Moment {
             .map(|other| format!("rule {} on {} still stops {}", other.id, other.target, other.matches()))
             .collect();
         if target.prefix_len() < target.max_prefix_len() {
-            let inside = ledger.rules().map(|other| &**other).filter(stood);
-            let inside = inside.filter(|other| other.target() != target && target.contains(&other.target()));
+            let inside = ledger.rules_in(target..).take_while(|other| target.contains(&other.target()));
+            let inside = inside.filter(|other| other.target() != target).filter(stood);
             let inside: Vec<_> = inside.map(|other| other.target()).collect();
             reasons.extend((!inside.is_empty()).then(|| format!("the rules on {} stay", some_of(&inside))));
         }

@@ -6,8 +6,8 @@ use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use floodwall_controller::{Actor, Deed};
-use floodwall_model::{Privilege, Time};
-use floodwall_rules::{Block, Command, RuleView, Withdrawal};
+use floodwall_model::{Privilege, Role, Time};
+use floodwall_rules::{Block, Command, Context, Decider, RuleView, Withdrawal};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -17,11 +17,16 @@ use super::present::Moment;
 use super::rule::{Rule, Story};
 use super::warning::Kind;
 use super::{attacks, json, most, network};
+use crate::memory::Room;
 use crate::{Api, Error};
 
 /// The longest name or comment, which the controllers' log keeps.
 const LONGEST_REMARK: usize = 500;
-const ALERTS_AT_ONCE: usize = 1000;
+/// About the text of one rule.
+const RULE_BYTES: usize = 1500;
+/// Evidence waits while rules are viewed, and each view looks at every edge. So a batch is this many rules times edges, where a
+/// rule by itself costs as much as the second number of edges.
+const VIEWED_AT_ONCE: (usize, usize) = (200_000, 200);
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Rules {
@@ -77,33 +82,65 @@ pub(super) struct InForce {
     pub(super) suppressions: Vec<Suppression>,
 }
 
-/// Evidence waits while rules are viewed, and each view looks at every edge.
-const RULES_AT_ONCE: usize = 4096;
+/// Up to `most` of the rules that are wanted. The room is for showing them.
+pub(super) async fn in_force(
+    api: &Api,
+    is_wanted: impl Fn(&floodwall_rules::Rule) -> bool,
+    most: usize,
+) -> Result<(InForce, Room), Error> {
+    api.controller.catch_up().await?;
+    let count = api.controller.peek(|ledger| ledger.rules().filter(|it| is_wanted(it)).take(most).count());
+    let room = api.memory.make_room(RULE_BYTES * count).await?;
+    Ok((view(api, is_wanted, most).await?, room))
+}
 
-pub(super) async fn in_force(api: &Api) -> Result<InForce, Error> {
-    let read = api.controller.read(|decider, context| {
+/// For the one listing that all dashboards share.
+pub(super) async fn view_all(api: &Api) -> Result<InForce, Error> {
+    api.controller.catch_up().await?;
+    view(api, |_| true, usize::MAX).await
+}
+
+async fn view(
+    api: &Api,
+    is_wanted: impl Fn(&floodwall_rules::Rule) -> bool,
+    most: usize,
+) -> Result<InForce, Error> {
+    let read = api.controller.glance(|decider, context| {
         let suppressions =
             context.ledger.suppressions(context.now).map(|(target, until)| Suppression { target, until });
-        let mut rules = decider.listed(context);
-        let rest = rules.split_off(rules.len().min(RULES_AT_ONCE));
-        let first = InForce {
-            views: rules.iter().map(|rule| decider.view(rule, context)).collect(),
+        let all = InForce {
+            views: Vec::new(),
             moment: Moment::new(decider, context),
             paused: context.ledger.is_paused(),
             budget: context.plan.policy.budget,
             suppressions: suppressions.collect(),
         };
-        (first, rest)
+        (all, Vec::from_iter(decider.listed(context).filter(|it| is_wanted(it)).take(most).cloned()))
     });
-    let (mut all, rest) = read.await?;
-    for batch in rest.chunks(RULES_AT_ONCE) {
-        // The lock is not fair, so evidence gets it only if it stays free for a moment.
-        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
-        api.controller
-            .glance(|decider, context| all.views.extend(batch.iter().map(|it| decider.view(it, context))));
-    }
+    let (mut all, rules) = read.ok_or_else(Error::catching_up)?;
+    all.views = view_each(api, &rules, Decider::view).await;
     all.suppressions.sort_by_key(|suppression| suppression.until);
     Ok(all)
+}
+
+/// However many read at once, one batch is viewed at a time, and a long one leaves the decider alone for a moment after it.
+async fn view_each(
+    api: &Api,
+    rules: &[Arc<floodwall_rules::Rule>],
+    view: impl Fn(&Decider, &Arc<floodwall_rules::Rule>, Context<'_>) -> RuleView,
+) -> Vec<RuleView> {
+    let edges = api.controller.plans_or_files().newest().with_role(Role::Enforcer).count();
+    let (at_once, mut views) = (VIEWED_AT_ONCE.0.div_ceil(VIEWED_AT_ONCE.1 + edges), Vec::new());
+    for batch in rules.chunks(at_once) {
+        let _turn = api.viewing.lock().await;
+        api.controller
+            .glance(|decider, context| views.extend(batch.iter().map(|it| view(decider, it, context))));
+        if 4 * batch.len() > at_once {
+            // The lock is not fair, so evidence gets it only if it stays free.
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+    }
+    views
 }
 
 /// The rules in force.
@@ -113,10 +150,9 @@ pub(super) async fn list(
     State(api): State<Api>,
     Query(filters): Query<Filters>,
 ) -> Result<Json<Rules>, Error> {
-    let is_wanted = filters.wanted()?;
-    let InForce { views, moment, paused, budget, suppressions } = in_force(&api).await?;
-    let wanted = views.iter().filter(|view| is_wanted(&view.rule)).take(most(filters.limit.or(Some(0))));
-    let rules = wanted.map(|view| moment.rule(view, &api.attacks)).collect();
+    let (InForce { views, moment, paused, budget, suppressions }, _room) =
+        in_force(&api, filters.wanted()?, most(filters.limit.or(Some(0)))).await?;
+    let rules = views.iter().map(|view| moment.rule(view, &api.attacks)).collect();
     Ok(Json(Rules { rules, paused, budget: Some(budget), suppressions }))
 }
 
@@ -125,22 +161,12 @@ pub struct Alerts {
     pub alerts: Vec<Rule>,
 }
 
-/// Evidence waits while the decider is read, and there may be 100,000 alerts. So they are read in batches.
 pub(super) async fn show_alerts(api: &Api, alerts: &[Arc<floodwall_rules::Rule>]) -> Vec<Rule> {
-    let mut shown = Vec::new();
-    for batch in alerts.chunks(ALERTS_AT_ONCE) {
-        let read = api.controller.glance(|decider, context| {
-            (
-                Moment::new(decider, context),
-                Vec::from_iter(batch.iter().map(|alert| decider.alert(alert, context))),
-            )
-        });
-        if let Some((moment, views)) = read {
-            shown.extend(views.iter().map(|view| moment.rule(view, &api.attacks)));
-        }
-        tokio::task::yield_now().await;
-    }
-    shown
+    let views = view_each(api, alerts, Decider::alert).await;
+    let Some(moment) = views.first().and_then(|_| api.controller.glance(Moment::new)) else {
+        return Vec::new();
+    };
+    views.iter().map(|view| moment.rule(view, &api.attacks)).collect()
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -164,16 +190,23 @@ pub(super) async fn alerts(
     let (is_wanted, most) = (filters.wanted()?, most(limit.or(Some(0))));
     let kinds =
         kind.map(|list| list.split(',').map(Kind::named).collect::<Result<Vec<_>, _>>()).transpose()?;
-    api.controller.read(|_, _| ()).await?;
-    let (mut floods, warnings): (Vec<_>, _) = api
-        .controller
-        .peek(|ledger| (ledger.unanswered_alerts().cloned().collect(), ledger.warnings().clone()));
     let is_wanted = |alert: &floodwall_rules::Rule| {
         is_wanted(alert)
             && kinds.as_ref().is_none_or(|kinds| Kind::of(alert).is_some_and(|it| kinds.contains(&it)))
     };
-    floods.retain(|alert| is_wanted(alert));
-    floods.truncate(most);
+    let wanted = || {
+        api.controller.peek(|ledger| {
+            let floods = ledger.unanswered_alerts().filter(|it| is_wanted(it)).take(most);
+            (Vec::from_iter(floods.cloned()), ledger.warnings().clone())
+        })
+    };
+    api.controller.read(|_, _| ()).await?;
+    let count = {
+        let (floods, warnings) = wanted();
+        (floods.len() + warnings.all().filter(|it| is_wanted(it)).count()).min(most)
+    };
+    let _room = api.memory.make_room(RULE_BYTES * count).await?;
+    let (floods, warnings) = wanted();
     let mut alerts = show_alerts(&api, &floods).await;
     let mut warnings = Vec::from_iter(warnings.all().filter(|it| is_wanted(it)));
     warnings.sort_by_cached_key(|alert| alert.warning.as_ref().map(|it| it.place()));
@@ -194,6 +227,8 @@ pub(super) async fn history(
     Query(filters): Query<Filters>,
 ) -> Result<Json<History>, Error> {
     let is_wanted = filters.wanted()?;
+    let count = api.controller.peek(|ledger| ledger.history().take(most(filters.limit)).count());
+    let _room = api.memory.make_room(RULE_BYTES * count).await?;
     let moment = api.controller.read(Moment::new).await?;
     let mut ended: Vec<_> = api.controller.peek(|ledger| ledger.history().cloned().collect());
     ended.retain(|rule| is_wanted(rule));
@@ -207,8 +242,8 @@ pub(super) async fn history(
 
 /// `None` if the ledger has no such rule or alert.
 async fn story(api: &Api, id: &str) -> Result<Option<Story>, Error> {
-    let InForce { views, moment, .. } = in_force(api).await?;
-    let view = views.into_iter().find(|view| **view.rule.id() == *id);
+    let (InForce { mut views, moment, .. }, _) = in_force(api, |rule| **rule.id() == *id, 1).await?;
+    let view = views.pop();
     let Some(record) = view.as_ref().map(|view| view.rule.clone()).or_else(|| {
         api.controller.peek(|ledger| {
             ledger

@@ -15,10 +15,14 @@ use utoipa::{IntoParams, ToSchema};
 use super::access::Caller;
 use super::plans::owned;
 use super::{json, most, network, scope, scope_for};
+use crate::memory::Room;
 use crate::traffic::{Breakdown, Period, Report, Series};
 use crate::{Api, Error, schema};
 
 const MOST_TARGETS: usize = 10_000;
+/// About the text of one row, and how many a breakdown is taken to have where the plan does not say.
+const ROW_BYTES: usize = 120;
+const SOME_ROWS: usize = 5000;
 /// Windows are kept for two minutes.
 const MOST_SECONDS: i64 = 120;
 const MOST_ROWS_A_POINT: usize = 100;
@@ -59,6 +63,7 @@ pub(super) async fn window(
     Query(filters): Query<Filters>,
 ) -> Result<Json<Report>, Error> {
     let breakdown = filters.breakdown(&api)?;
+    let _room = room_for(&api, &breakdown).await?;
     let scope = breakdown.scope.clone();
     let view = match named_window(&api, &epoch)? {
         Some(epoch) => api.traffic.ask(Period::Window(epoch), &Question::rows(breakdown)).await?,
@@ -67,6 +72,17 @@ pub(super) async fn window(
     let mut report = with_uncounted(&api, &scope, Report::of_rows(view, api.traffic.now()));
     api.traffic.name_links(&mut report.rows, report.epoch..report.epoch + 1);
     Ok(Json(report))
+}
+
+/// How many rows a breakdown has is known only once the replicas' answers are held, so it goes by the plan.
+async fn room_for(api: &Api, breakdown: &Breakdown) -> Result<Room, Error> {
+    let rows = api.controller.plans_or_files().newest().customers.rows().len();
+    let most = match (breakdown.by, &breakdown.scope) {
+        (By::Protocol, _) => 0,
+        (By::Customer | By::Prefix | By::Subnet, Scope::All) => rows.max(SOME_ROWS),
+        _ => SOME_ROWS,
+    };
+    api.memory.make_room(ROW_BYTES * breakdown.limit.min(most)).await
 }
 
 fn with_uncounted(api: &Api, scope: &Scope, window: Report) -> Report {
@@ -87,6 +103,7 @@ pub(super) async fn minute(
         return Err(Error::Invalid(format!("a minute starts at a multiple of 60, which {epoch} is not")));
     }
     let breakdown = filters.breakdown(&api)?;
+    let _room = room_for(&api, &breakdown).await?;
     let subjects = match breakdown.scope.clone() {
         Scope::All | Scope::BusyLinks(..) => vec![],
         Scope::Link(link) => vec![Subject::Link(link)],
@@ -246,6 +263,7 @@ pub(super) async fn peaks(
     Query(query): Query<PeaksQuery>,
 ) -> Result<Json<Peaks>, Error> {
     let day = 60 * MAX_MINUTES;
+    let _room = api.memory.make_room(ROW_BYTES * api.plan()?.customers.rows().len()).await?;
     let peaks = api.traffic.peaks(span(&api, query.from, query.to, day, day)?).await?.into_iter();
     let peaks = peaks.map(|crate::traffic::Peak { customer, row, host, subnet, prefix }| Peak {
         customer,

@@ -48,7 +48,7 @@ struct Entry {
 pub(super) type Readings = Cache<Epoch, Result<Arc<Listing>, Error>>;
 
 async fn load(api: Api) -> Result<Arc<Listing>, Error> {
-    let mut in_force = rules::in_force(&api).await?;
+    let mut in_force = rules::view_all(&api).await?;
     let (plans, read_in) = (api.controller.plans_or_files(), api.controller.now().epoch());
     let join = move || {
         let alerts: Vec<_> = api.controller.peek(|ledger| ledger.unanswered_alerts().cloned().collect());
