@@ -90,7 +90,7 @@ impl Publisher {
 
         // A commit may have come since the decider last looked, and have ended a rule whose flood is back.
         decider.follow_ledger(context);
-        let kept_until = decider.keep_filters_until().filter(|until| now < *until);
+        let kept_until = decider.keep_filters_until(now);
         let for_edges = version.filter(|_| kept_until.is_none());
         if is_due(self.edges.due(for_edges, unsent_since(decider), follows, now)) {
             let is_held = |since: &Instant| !is_due(self.edges.due(None, Some(*since), follows, now));

@@ -28,6 +28,7 @@ mod picks;
 mod prefix;
 mod proposals;
 mod quiet;
+mod reprieve;
 mod rule;
 mod sight;
 mod sightings;

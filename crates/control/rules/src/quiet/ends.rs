@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use floodwall_model::{ClassSet, Epoch, RuleId, Volume};
+use floodwall_wire::evidence::Evidence;
 use ipnet::IpNet;
 
 use super::{Counted, Held, Standing, misses};
@@ -61,6 +62,14 @@ impl Decider {
         }
         for target in counted.unseen {
             self.hearings.entry(target).and_modify(|hearing| hearing.is_unseen = true);
+        }
+        let mut crossings = counted.relapses;
+        crossings.retain(|it| {
+            context.ledger.rule(it.target).is_none() && !self.pending.will_block(it.target, context)
+        });
+        if !crossings.is_empty() {
+            let rules_version = context.ledger.version();
+            self.handle_evidence(Evidence::Crossings { rules_version, crossings, calm_ms: 0 }, context);
         }
         if let Some(heard) = counted.cluster {
             self.heard = heard;

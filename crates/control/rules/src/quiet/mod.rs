@@ -9,6 +9,7 @@ mod count;
 mod ends;
 mod held;
 mod misses;
+mod relapse;
 mod sagged;
 mod steps;
 mod terms;
@@ -17,7 +18,7 @@ mod totals;
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_account::{Account, Answer, DUE_SECONDS, Effect, Reader, Verdict};
-use floodwall_model::{Epoch, Instant, NodeName, Plan, ShardId, Time};
+use floodwall_model::{Crossing, Epoch, Instant, NodeName, Plan, ShardId, Time};
 use floodwall_wire::reading::Carriers;
 use ipnet::IpNet;
 use rangemap::RangeSet;
@@ -57,6 +58,8 @@ pub struct Counted {
     pub(crate) alerts: Vec<(IpNet, Epoch, RangeSet<Epoch>)>,
     /// Floods that were proved, have no rule, and may be going on unseen.
     pub(crate) unseen: Vec<IpNet>,
+    /// Floods that are back under the filters of rules that have ended.
+    pub(crate) relapses: Vec<Crossing>,
     /// Given with the last part.
     pub(crate) cluster: Option<Heard>,
 }
@@ -135,7 +138,7 @@ impl Counts {
         let is_all = changes.len() < most;
         let cluster =
             is_all.then(|| Heard { shards: account.shards().clone(), silent_edges: account.silent_edges() });
-        let (unread, rules, alerts, unseen) = Default::default();
+        let (unread, rules, alerts, unseen, relapses) = Default::default();
         let mut ruled_for_totals = BTreeMap::new();
         if self.totals.take_due(context.now.epoch()) {
             let Sagged { all, needed } = Sagged::find(&self.rules, account, context);
@@ -144,7 +147,8 @@ impl Counts {
             }
             ruled_for_totals = self.totals.named(&all, context);
         }
-        let mut counted = Counted { ruled_for_totals, is_all, unread, rules, alerts, unseen, cluster };
+        let mut counted =
+            Counted { ruled_for_totals, is_all, unread, rules, alerts, unseen, relapses, cluster };
         for (target, epochs) in changes {
             if let Some(rule) = ledger.rule(target) {
                 let left = self.totals.take(target, &epochs, context);
@@ -154,8 +158,10 @@ impl Counts {
                         .rules
                         .extend(self.count_rule(account, rule, seconds, context).map(|it| (target, it)));
                 }
-            } else if account.second(target, context.now.epoch() - DUE_SECONDS).may_hide_flood() {
-                counted.unseen.push(target);
+            } else {
+                let is_unseen = account.second(target, context.now.epoch() - DUE_SECONDS).may_hide_flood();
+                counted.unseen.extend(is_unseen.then_some(target));
+                counted.relapses.extend(relapse::proof(account, target, &epochs, context));
             }
             if let Some(alert) = ledger.alert(target) {
                 self.totals.take(target, &epochs, context);

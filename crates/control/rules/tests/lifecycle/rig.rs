@@ -436,6 +436,18 @@ impl Rig {
         self.decider.handle_new_edge(context!(self));
     }
 
+    pub(crate) fn keeps_filters(&self) -> bool {
+        self.decider.keep_filters_until(self.instant).is_some()
+    }
+
+    /// The first edge, which has this version of the rule set, says what a filter has dropped in the present second.
+    pub(crate) fn report_drops_of(&mut self, filter: &Filter, count: u64, version: Option<u64>) {
+        let (epoch, versions) = (self.now.epoch(), [version.unwrap_or(self.ledger.version()); 2]);
+        let filters = vec![dropped(filter.target, count, 0, Total::default())];
+        let drops = Some(Drops { epoch, is_whole: true, versions, filters, ..Drops::default() });
+        self.hear_edge("edge-0", &EdgeReport { drops, ..EdgeReport::default() });
+    }
+
     pub(crate) fn lose_touch(&mut self) {
         self.decider.handle_out_of_touch();
     }
