@@ -21,6 +21,8 @@ const READ_AT_ONCE: usize = 50_000;
 /// How many seconds of curves are asked for in one batch, and how many batches at a time.
 const SECONDS_ASKED: i64 = 4 * Steps::MOST;
 const BATCHES_AT_ONCE: usize = 12;
+/// How many batches are saved with one sync.
+const BATCHES_A_SAVE: usize = 32;
 /// A record's details take as many bytes as so many seconds, and as one more for each edge.
 const DETAILS_SECONDS: i64 = 40;
 
@@ -112,14 +114,20 @@ impl Pass {
         let batches = batches(&heads, edges);
         let unfinished = Vec::from_iter(batches.iter().skip(1).map(|next| next[0].0.clone()));
         let mut unfinished = unfinished.into_iter();
-        let mut answers =
+        let answers =
             stream::iter(batches).map(|parts| attacks.copies(peer, parts)).buffered(BATCHES_AT_ONCE);
-        while let Some(copies) = answers.next().await {
-            let (mut copies, unfinished) = (copies?, unfinished.next());
-            for copy in copies.iter_mut().filter(|copy| Some(&copy.head.id) == unfinished.as_ref()) {
-                copy.head.mark_as_part();
+        let (mut answers, mut unsaved) = (answers.enumerate(), Vec::new());
+        while let Some((nth, copies)) = answers.next().await {
+            let (is_broken, unfinished) = (copies.is_none(), unfinished.next());
+            for mut copy in copies.into_iter().flatten() {
+                if Some(&copy.head.id) == unfinished.as_ref() {
+                    copy.head.mark_as_part();
+                }
+                unsaved.push(copy);
             }
-            attacks.save(copies).await?;
+            if is_broken || unfinished.is_none() || (nth + 1) % BATCHES_A_SAVE == 0 {
+                attacks.save(std::mem::take(&mut unsaved)).await.filter(|_| !is_broken)?;
+            }
         }
         Some(())
     }

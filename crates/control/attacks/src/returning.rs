@@ -8,16 +8,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use floodwall_model::{NodeName, Time};
 use futures_util::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::copying::{OVERLAP_MS, Pass};
 use crate::driver::LISTEN_EVERY;
 use crate::peers::Attacks;
 use crate::store;
 use crate::upkeep::ROUND;
+
+/// Even a few attacks take longer than this to copy if they have gone on for hours, or the disks are slow.
+const LONG: Duration = Duration::from_secs(2);
 
 /// The copying from one peer.
 struct Progress {
@@ -88,7 +92,15 @@ pub(crate) async fn catch_up(attacks: &Attacks) -> BTreeMap<NodeName, Time> {
                 // One that has its disk has lost nothing, so while the others are whole it need not wait for a storm's records.
                 let serve_meanwhile =
                     || _ = attacks.may_serve.fetch_or(!is_new && progress.is_vouched_for, Relaxed);
-                heard += usize::from(recent.run(attacks, peer, serve_meanwhile).await.is_some());
+                let mut run = std::pin::pin!(recent.run(attacks, peer, serve_meanwhile));
+                let outcome = match timeout(LONG, &mut run).await {
+                    Ok(outcome) => outcome,
+                    Err(_) => {
+                        serve_meanwhile();
+                        run.await
+                    }
+                };
+                heard += usize::from(outcome.is_some());
             }
         }
         let are_peers_known = || attacks.controller.plans().is_some() && attacks.peers() == peers;
