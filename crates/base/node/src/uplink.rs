@@ -1,12 +1,11 @@
 //! The event loop of a collector, an aggregator or an enforcer.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_model::{Epoch, NodeName, Plans, Role};
 use floodwall_wire::Message;
-use floodwall_wire::consensus::{Mark, Note, Testimony};
 use floodwall_wire::link::{FromController, PLAN_IN_FORCE, ToController, Undated};
 use floodwall_wire::rules::RuleUpdate;
 
@@ -62,9 +61,6 @@ pub struct Uplink {
     membership: Membership,
     rules: Option<Arc<RuleSet>>,
     feed: RuleFeed,
-    /// How far each controller has said that its disk has come. Never stored: an old copy would be a
-    /// false witness.
-    witnessed: BTreeMap<NodeName, Mark>,
     /// `None` only within [`Self::start`].
     plans: Option<Plans>,
     ready: VecDeque<Input>,
@@ -95,7 +91,6 @@ impl Uplink {
             membership: Membership::default(),
             rules: None,
             feed: RuleFeed::default(),
-            witnessed: BTreeMap::new(),
             plans: None,
             ready: VecDeque::new(),
             env,
@@ -235,7 +230,6 @@ impl Uplink {
                     self.env.net.send(&peer.name, &Message::Vetoes(rules.version, rules.vetoes.after(after)));
                 }
             }
-            Event::Message(peer, Message::Note(note)) => self.witness(peer.name, note),
             Event::Message(peer, message) => self.ready.push_back(Input::Message(peer, message)),
         }
     }
@@ -252,15 +246,6 @@ impl Uplink {
         if before.as_ref() != Some(rules) {
             self.ready.push_back(Input::Rules(rules.clone(), changes));
         }
-    }
-
-    fn witness(&mut self, controller: NodeName, Note { id, mark }: Note) {
-        if let Some(mark) = mark {
-            let held = self.witnessed.entry(controller.clone()).or_default();
-            *held = held.join(mark);
-        }
-        let mark = self.witnessed.get(&controller).copied();
-        self.env.net.send(&controller, &Message::Testimony(Testimony { id, mark }));
     }
 
     fn handle_link(&mut self, from: &Peer, message: FromController) {

@@ -1,7 +1,7 @@
 //! What has arrived and not been looked at yet.
 //!
-//! Raft's messages share a connection and an inbox with evidence, so the controller takes everything in at once and
-//! works it off in slices, crossings first. Consensus then never waits for longer than one slice.
+//! A connection whose message finds the inbox full reads no further, and Raft's messages may be next on it. So the controller
+//! takes everything in at once, and works it off in slices, crossings first.
 //!
 //! What is too much or too old is shed, which costs only time. Replicas repeat a crossing while its flood has no rule,
 //! and an edge says again each second how it stands.

@@ -132,6 +132,7 @@ pub struct Mesh {
     pub admitted: watch::Sender<Option<Admitted>>,
     /// That plan's version, or zero.
     plan: AtomicU64,
+    witness: super::witness::Witness,
     pub(super) doorman: OnceLock<std::sync::Weak<dyn super::Doorman>>,
     pub(super) strangers: OnceLock<mpsc::Sender<Stranger>>,
     /// When each last called.
@@ -187,6 +188,7 @@ impl Mesh {
             connected: RwLock::default(),
             admitted: watch::Sender::default(),
             plan: AtomicU64::new(0),
+            witness: Default::default(),
             doorman: OnceLock::new(),
             strangers: OnceLock::new(),
             outsiders: Mutex::default(),
@@ -428,6 +430,7 @@ impl Mesh {
                 inbox: &self.inbox,
                 metrics: &self.metrics,
                 upgrades: &self.upgrades,
+                witness: &self.witness,
                 doorman: &self.doorman,
                 shares: self.shares.get(),
                 decodes_apart,

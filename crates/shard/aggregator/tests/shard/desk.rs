@@ -44,3 +44,13 @@ async fn a_second_is_announced_once_it_is_the_latest_and_no_sooner() {
     assert!((0..1000).contains(&shard.clock.now().ms_since(Time::start_of(next + 1))));
     assert_eq!(shard.ask("a", Request::Second(next - 3)).await, Reply::Latest(next));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_is_witnessed_while_detection_is_held_up() {
+    let mut shard = Shard::start().await;
+    shard.detection.set_paused(true);
+    let note = floodwall_wire::consensus::Note { id: 1, mark: Some(Default::default()) };
+    shard.controller.env.net.send("a", &floodwall_wire::Message::Note(note));
+    shard.run(0.2).await;
+    assert_eq!(shard.testimonies, 1);
+}

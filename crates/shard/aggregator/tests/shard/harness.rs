@@ -334,6 +334,7 @@ pub(crate) struct Shard {
     /// That of a controller which hears every replica, and tells them who carried each flood.
     pub(crate) account: Account,
     pub(crate) posted_answers: Vec<Reply>,
+    pub(crate) testimonies: usize,
     plans: Plans,
     replicas: BTreeMap<&'static str, (JoinHandle<()>, Monitor)>,
     pub(crate) controller: Downlink,
@@ -378,6 +379,7 @@ impl Shard {
             controller,
             net,
             clock,
+            testimonies: 0,
             detection: Processor::default(),
             answer: None,
             posted_answers: Vec::new(),
@@ -519,6 +521,7 @@ impl Shard {
         };
         let Event::Message(from, message) = event else { return };
         match message {
+            Message::Testimony(_) => self.testimonies += 1,
             Message::Answer(answer) if answer.id == 1 => self.posted_answers.push(answer.reply),
             Message::Answer(answer) => self.answer = Some(answer.reply),
             Message::Evidence(Evidence::Crossings { crossings, .. }) => {
