@@ -2,9 +2,9 @@
 
 mod grounds;
 mod guard;
+mod orphans;
 pub mod seniority;
 mod terms;
-mod turns;
 
 use std::sync::Arc;
 
@@ -19,8 +19,8 @@ use thiserror::Error;
 pub use floodwall_model::{outermost, touching};
 pub use grounds::grounds;
 pub use guard::Guard;
+pub use orphans::{ORPHANS_AT_ONCE, orphans_unasked};
 pub use terms::{Fate, Term, Verb, filtering, less, matches_at, step, terms, untouched};
-pub use turns::Turns;
 
 /// Evidence that arrived longer ago than this starts no rule.
 pub const FRESH_MS: i64 = 10_000;

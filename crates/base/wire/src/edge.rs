@@ -44,6 +44,8 @@ pub struct EdgeReport {
     pub abilities: Abilities,
     /// Listed each second, until they are committed or dismissed.
     pub orphans: Vec<Orphan>,
+    /// Those are only a sample, drawn anew each second. It lists them all when it is asked to.
+    pub has_more_orphans: bool,
     /// The controllers that the enforcer cannot reach. The others pass the report on to them: a leader that
     /// never heard of an edge's drops would take a working block for the end of its flood.
     pub pass_to: Vec<NodeName>,

@@ -511,9 +511,12 @@ impl Driver {
             self.decide(|decider, context| match work {
                 Work::Evidence(evidence) => decider.handle_evidence(evidence, context),
                 Work::Report(enforcer, report) => {
-                    decider.handle_edge(&enforcer, &report, context);
+                    let wants_orphans = decider.handle_edge(&enforcer, &report, context);
                     let speaks = self.leadership.is_some() || self.stands_in_for(&report);
                     let (net, is_current) = (&self.downlink.env.net, || self.handle.0.consensus.is_current());
+                    if speaks && wants_orphans {
+                        net.send(&enforcer, &Message::WantOrphans);
+                    }
                     if speaks && report.wants_advice && !context.is_tentative && is_current() {
                         net.send(&enforcer, &Message::Advice(Advice { version: context.ledger.version() }));
                     }

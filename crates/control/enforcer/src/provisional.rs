@@ -6,11 +6,13 @@
 //! filter is still waiting, it is an orphan: the edge then presents its warrants, from which the controllers can adopt it.
 
 use std::collections::HashMap;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use floodwall_model::{Filter, Instant, Matching, Time};
+use floodwall_policy::ORPHANS_AT_ONCE;
 use floodwall_wire::edge::Orphan;
 use floodwall_wire::rules::ProvisionalFilter;
 use floodwall_wire::veto::Veto;
@@ -136,13 +138,14 @@ impl Provisionals {
         }
     }
 
-    /// `version` is that of the committed set.
+    /// Up to `most` of them, and whether a longer list would have more. Those that have dropped something go first, and the
+    /// `draw` chooses among the others. `version` is that of the committed set.
     pub(crate) fn orphans(
         &self,
         version: u64,
-        most: usize,
+        (most, draw): (usize, u64),
         has_dropped: impl Fn(IpNet) -> bool,
-    ) -> Vec<Orphan> {
+    ) -> (Vec<Orphan>, bool) {
         let orphan = |(&target, awaiting): (&IpNet, &Awaiting)| Orphan {
             target,
             arrived_at: awaiting.arrived_at,
@@ -150,7 +153,13 @@ impl Provisionals {
             warrants: awaiting.warrants.iter().map(|(_, warrant)| warrant.clone()).collect(),
             has_dropped: has_dropped(target),
         };
-        self.by_target.iter().filter(|(_, awaiting)| awaiting.is_orphan).take(most).map(orphan).collect()
+        let mut all = Vec::from_iter(self.by_target.iter().filter(|(_, awaiting)| awaiting.is_orphan));
+        let has_more = all.len() > most && most < ORPHANS_AT_ONCE;
+        if has_more {
+            let lot = |target: IpNet| foldhash::quality::FixedState::default().hash_one((draw, target));
+            all.sort_by_cached_key(|(target, _)| (!has_dropped(**target), lot(**target)));
+        }
+        (all.into_iter().take(most).map(orphan).collect(), has_more)
     }
 
     /// Those whose commit is overdue, or that were so in an earlier life.

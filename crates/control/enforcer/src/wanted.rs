@@ -343,8 +343,12 @@ impl Wanted {
         self.provisional.by_target.len()
     }
 
-    pub(crate) fn orphans(&self, most: usize, has_dropped: impl Fn(IpNet) -> bool) -> Vec<Orphan> {
-        self.provisional.orphans(self.version.unwrap_or(0), most, has_dropped)
+    pub(crate) fn orphans(
+        &self,
+        sample: (usize, u64),
+        has_dropped: impl Fn(IpNet) -> bool,
+    ) -> (Vec<Orphan>, bool) {
+        self.provisional.orphans(self.version.unwrap_or(0), sample, has_dropped)
     }
 
     pub(crate) fn lasting_provisional(&self, now: Instant) -> impl Iterator<Item = &Awaiting> + Clone {

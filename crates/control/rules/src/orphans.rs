@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use floodwall_account::{DOUBTED_SECONDS, DUE_SECONDS};
 use floodwall_model::{Epoch, Instant, Time};
-use floodwall_policy::Turns;
-use floodwall_wire::drops::Drops;
-use floodwall_wire::edge::Orphan;
+use floodwall_wire::edge::EdgeReport;
 use ipnet::IpNet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -18,6 +16,10 @@ use crate::{Command, Context, Decider, is_fresh};
 
 /// An orphan is dismissed only after every edge has had its turn to report. Another edge may have the flood's drops.
 const HEARING: Duration = Duration::from_millis(1500);
+/// It takes this much longer while some edge lists only a sample, since that edge may have to be asked for the rest.
+const FOR_ASKING: Duration = Duration::from_millis(1500);
+/// The most edges that are asked in a second.
+const ASKED_A_SECOND: usize = 16;
 /// A hearing is forgotten once no edge has presented its target for this long.
 const ADJOURNED: Duration = Duration::from_secs(3);
 /// An orphan whose rule is coming is not heard again for this long, however many edges present it alike.
@@ -34,9 +36,9 @@ const DISMISSALS_AT_ONCE: usize = 4096;
 pub(crate) struct Hearing {
     began: Instant,
     last: Instant,
-    /// How much longer it takes, since edges were taking turns when it was last presented.
-    turns: Duration,
-    /// A replica has said that the flood may be going on unseen.
+    /// When an orphan that has dropped nothing, and one that has dropped something, was last in an edge's whole list.
+    listed_at: [Option<Instant>; 2],
+    /// A replica or an edge has said that the flood may be going on unseen.
     pub(crate) is_unseen: bool,
     /// For orphans that have dropped nothing and something: a digest of the last whose rule was coming, and when that was heard.
     coming: [Option<(u64, Instant)>; 2],
@@ -46,29 +48,38 @@ pub(crate) struct Hearing {
 
 impl Hearing {
     pub(crate) fn is_open(&self, now: Instant) -> bool {
-        now - self.last < ADJOURNED + self.turns
+        now - self.last < ADJOURNED
     }
 }
 
-/// Whether some edge may be keeping orphans back until its [turn](Turns). Such an edge lists its whole share each second.
+/// The edges that list only samples of their orphans. Most have the same ones, so one whole list stands for theirs.
 #[derive(Debug, Default)]
-pub(crate) struct HeldBack(Option<(Instant, Duration)>);
+pub(crate) struct Samplers {
+    heard_at: Option<Instant>,
+    /// How many have been asked for all in which second.
+    asked: (Epoch, usize),
+}
 
-impl HeldBack {
-    /// Returns how much longer it takes to hear every edge.
-    fn handle_list(&mut self, listed: usize, turns: Turns, now: Instant) -> Duration {
-        self.0 =
-            turns.wait(listed).map(|wait| (now, wait)).or(self.0).filter(|(at, _)| now - *at < ADJOURNED);
-        self.0.map_or(Duration::ZERO, |(_, wait)| wait)
+impl Samplers {
+    fn hearing(&self, now: Instant) -> Duration {
+        HEARING + FOR_ASKING * u32::from(self.heard_at.is_some_and(|at| now - at < HEARING))
+    }
+
+    fn may_ask(&mut self, now: Epoch) -> bool {
+        self.asked = (now, if self.asked.0 == now { self.asked.1 + 1 } else { 1 });
+        self.asked.1 <= ASKED_A_SECOND
     }
 }
 
 impl Decider {
-    /// Adopts the floods behind an edge's orphans where it can, and notes the others for dismissal.
-    /// `drops` are from the same report.
-    pub(crate) fn handle_orphans(&mut self, orphans: &[Orphan], drops: Option<&Drops>, context: Context<'_>) {
-        let (ledger, edges) = (context.ledger, self.edges.by_name.len());
-        let turns = self.held_back.handle_list(orphans.len(), Turns { edges }, context.instant);
+    /// Adopts the floods behind an edge's orphans where it can, and notes the others for dismissal. Returns whether to ask the edge
+    /// for all that it has.
+    pub(crate) fn handle_orphans(&mut self, report: &EdgeReport, context: Context<'_>) -> bool {
+        let (ledger, orphans, drops) = (context.ledger, &report.orphans, report.drops.as_ref());
+        if report.has_more_orphans {
+            self.samplers.heard_at = Some(context.instant);
+        }
+        let (takes, mut has_news) = (self.samplers.hearing(context.instant), false);
         // A controller that knows less than the edge cannot tell what is allowed.
         for orphan in orphans.iter().filter(|it| !context.is_tentative && it.version <= ledger.version()) {
             let is_blind = drops
@@ -78,17 +89,22 @@ impl Decider {
             let hearing = self.hearings.entry(orphan.target).or_insert(Hearing {
                 began: now,
                 last: now,
-                turns,
+                listed_at: [None; 2],
                 is_unseen: false,
                 coming: [None; 2],
                 dismissal: None,
             });
-            (hearing.last, hearing.turns) = (now, turns);
+            let alike = usize::from(orphan.has_dropped);
+            hearing.last = now;
+            if report.has_more_orphans {
+                has_news |= hearing.listed_at[alike].is_none_or(|at| now - at >= HEARING);
+            } else {
+                hearing.listed_at[alike] = Some(now);
+            }
             let is_blind = is_blind || hearing.is_unseen;
-            let is_heard_out = now - hearing.began >= HEARING + turns;
+            let is_heard_out = now - hearing.began >= takes;
             let terms = orphan.version << 1 | u64::from(is_blind);
             let digest = orphan.warrants.iter().fold(terms, |seed, it| xxh3_64_with_seed(it, seed));
-            let alike = usize::from(orphan.has_dropped);
             if hearing.coming[alike].is_some_and(|(heard, at)| heard == digest && now - at < HEARD_FOR) {
                 continue;
             }
@@ -111,6 +127,13 @@ impl Decider {
             let earlier = hearing.dismissal.take().map_or(arrived_at, |(at, _)| at);
             hearing.dismissal = (!is_coming && is_heard_out).then(|| (arrived_at.max(earlier), flooded));
         }
+        has_news && self.samplers.may_ask(context.now.epoch())
+    }
+
+    /// Some edge cannot count what it drops with a target's filter, and so may hide its flood.
+    pub(crate) fn handle_uncounted(&mut self, target: IpNet, now: Instant) {
+        self.pending.flood_mut(target).into_iter().for_each(|flood| flood.seen_at = now);
+        self.hearings.entry(target).and_modify(|hearing| hearing.is_unseen = true);
     }
 
     /// Dismissals are committed, or a controller that had judged an orphan otherwise would put its filter back.

@@ -36,12 +36,12 @@ impl Decider {
         let (mut ahead, is_unruled) = (BTreeMap::<_, Vec<_>>::new(), |it: &&Line| {
             (it.is_provisional || it.of.rule.is_none()) && !self.watches.contains_key(&it.of.target)
         });
-        for Line { of, edges, counters, .. } in lines.iter().filter(is_unruled) {
-            let flood = self.pending.flood_mut(of.target).into_iter();
+        for Line { of, edges, counters, .. } in Vec::from_iter(lines.iter().filter(is_unruled)) {
             if of.rule.is_none() {
-                flood.for_each(|flood| flood.seen_at = context.instant);
+                self.handle_uncounted(of.target, context.instant);
                 continue;
             }
+            let flood = self.pending.flood_mut(of.target).into_iter();
             let rate: Volume = counters.iter().map(|(it, _)| it.rate).sum();
             flood.for_each(|flood| flood.handle_drops(epoch, rate, context.instant));
             let mean = rate.times(1.0 / f64::from(edges.count().max(1)));

@@ -89,6 +89,27 @@ async fn among_thousands_of_edges_totals_take_turns_and_each_ends_exact() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn among_thousands_of_edges_one_lists_a_sample_of_its_orphans_until_it_is_asked_for_all() {
+    let mut rig = Rig::start("kind = 'simulated'").await;
+    let others = (1..2000).map(|it| member(&format!("enforcer-{it}"), Role::Enforcer, None));
+    rig.plan.members = rig.plan.members.iter().cloned().chain(others).collect();
+    rig.replan(|_| {});
+    rig.install(1, &[]).await;
+    (0..50).for_each(|it| rig.push(1, 0, filter(&format!("10.0.9.{it}/32"), &[])));
+    wait_ms(1500).await;
+    rig.handle.add_drops([(net("10.0.9.7/32"), Volume { packets: 5, bytes: 0 })].into_iter());
+    rig.change(1..2, &[], &[], rig.world.now());
+    wait_ms(2500).await;
+    let sample = rig.orphans();
+    assert_eq!((sample.len(), sample[0].target), (8, net("10.0.9.7/32")));
+    rig.tell(floodwall_wire::Message::WantOrphans);
+    wait_ms(4500).await;
+    assert_eq!(rig.orphans().len(), 50);
+    wait_ms(3000).await;
+    assert!(rig.orphans().len() == 8 && rig.orphans() != sample);
+}
+
 /// The targets that the API lists.
 async fn listed(rig: &Rig) -> Vec<String> {
     let request = Request::get("/api/v1/filters").body(Body::empty()).unwrap();

@@ -375,13 +375,14 @@ impl Rig {
         self.lead();
     }
 
-    pub(crate) fn hear_edge(&mut self, edge: &str, report: &EdgeReport) {
+    /// Returns whether the edge is asked for all of its orphans.
+    pub(crate) fn hear_edge(&mut self, edge: &str, report: &EdgeReport) -> bool {
         let (edge, now) = (edge.into(), self.now.epoch());
         match &report.drops {
             Some(drops) => self.account().handle_drops(&edge, drops),
             None => self.account().handle_contact(&edge, now),
         }
-        self.decider.handle_edge(&edge, report, context!(self));
+        self.decider.handle_edge(&edge, report, context!(self))
     }
 
     /// The present second of an edge that drops this much with a provisional filter.
