@@ -1,6 +1,6 @@
 """With 12,000 rules in force, 300 clients each ask one controller for a single rule, an explanation or the whole list, all at once.
 
-Right: every short answer comes, each list comes or is refused as busy, and the controller's memory rises by under 500 MiB.
+Right: every short answer comes, each list comes or is refused as busy, and the controller's memory rises by under 300 MiB.
 With --control they ask one at a time, 30 in all.
 """
 
@@ -52,5 +52,5 @@ with Cluster(HEADER + "acme,10.0.0.0/14,20k,10G,100G\nother,192.168.0.0/24,1G,1G
         codes = list(pool.map(ask, paths))
     rise = cluster.memory_mib("VmHWM")["controller"] - before
     failed = [code for path, code in zip(paths, codes, strict=True) if code != 200 and (path, code) != ("/rules", 503)]
-    finish(not failed and rise < 500, f"{codes.count(200)} of {len(paths)} answers came in {time.time() - began:.0f} s, {len(failed)} failed "
+    finish(not failed and rise < 300, f"{codes.count(200)} of {len(paths)} answers came in {time.time() - began:.0f} s, {len(failed)} failed "
            f"{set(failed) or ''}, and the controller's memory rose by {rise} MiB")

@@ -28,9 +28,7 @@ impl Returns {
         let near = self.unheard.range(epoch - short_gap::LONGEST..=epoch + short_gap::LONGEST);
         let all =
             near.flat_map(|(second, all)| all.iter().enumerate().map(move |(at, it)| (*second, at, *it)));
-        let back = all.filter(|(second, _, (sender, is_back))| {
-            !is_back && short_gap::around(*second, |other| self.was_heard(*sender, other)).is_some()
-        });
+        let back = all.filter(|(second, _, (sender, is_back))| !is_back && self.is_back(*sender, *second));
         for (second, at, _) in Vec::from_iter(back) {
             self.unheard.entry(second).and_modify(|all| all[at].1 = true);
             self.revised.insert(second);
@@ -45,13 +43,23 @@ impl Returns {
         std::mem::take(&mut self.revised)
     }
 
-    /// A router is not heard while its collector is not. A collector is, whatever its routers do.
+    /// A router is not heard while its collector is not. A collector shows nothing until the routers that it had are heard again.
+    fn is_back(&self, sender: Sender, epoch: Epoch) -> bool {
+        let collector = (sender.0, None);
+        let before = (epoch - short_gap::LONGEST..epoch).rfind(|it| self.was_heard(collector, *it));
+        let has_its_routers = |second: Epoch| {
+            let mut own = self.unheard[&second].iter().filter(|(it, _)| it.0 == sender.0);
+            own.all(|(router, _)| before.is_some_and(|before| !self.was_heard(*router, before)))
+        };
+        let was_heard = |second| {
+            self.was_heard(collector, second)
+                && if sender == collector { has_its_routers(second) } else { self.was_heard(sender, second) }
+        };
+        short_gap::around(epoch, was_heard).is_some()
+    }
+
     fn was_heard(&self, sender: Sender, epoch: Epoch) -> bool {
-        self.unheard.get(&epoch).is_some_and(|all| {
-            [sender, (sender.0, None)]
-                .iter()
-                .all(|it| all.binary_search_by_key(it, |(known, _)| *known).is_err())
-        })
+        self.unheard.get(&epoch).is_some_and(|all| all.binary_search_by_key(&sender, |(it, _)| *it).is_err())
     }
 }
 
@@ -60,6 +68,16 @@ mod tests {
     use super::*;
 
     const ROUTER: Sender = (1, Some(7));
+
+    #[test]
+    fn a_collector_has_returned_only_with_the_routers_that_it_had() {
+        let (mut returns, collector, dead) = (Returns::default(), (1, None), (1, Some(8)));
+        let seconds = [vec![dead], vec![collector], vec![ROUTER, dead], vec![dead]];
+        for (epoch, unheard) in (0..).zip(seconds) {
+            returns.handle_second(epoch, unheard);
+            assert_eq!(returns.has_returned(collector, 1), epoch == 3);
+        }
+    }
 
     #[test]
     fn a_router_has_returned_once_it_and_its_collector_are_heard_after_a_short_gap() {
