@@ -81,6 +81,18 @@ test("a customer is added, and an edit is refused only if the same customer has 
   assert.equal(await page.getByText("Saved as plan").count(), 0);
 });
 
+test("a new row keeps the limits that its addresses had", async () => {
+  await cluster.output("customer", "set", "nested", "192.0.2.0/24", "host_pps=300k", "host_bps=3G");
+  const page = await signedIn("settings?tab=customer&name=nested");
+  await press(page, "Add a row…");
+  await page.getByLabel("host_pps").fill("900k");
+  await page.getByLabel("prefix", { exact: true }).fill("192.0.2.7");
+  await agree(page, "Save");
+  await see(page, "900k", "table");
+  const { rows } = await cluster.get(SERVER, "customers/nested");
+  assert.deepEqual(rows[1], { prefix: "192.0.2.7/32", host_pps: "900k", host_bps: "3G" });
+});
+
 test("a downloaded file does not undo a change that was made since", async () => {
   const page = await signedIn("settings");
   const downloading = page.waitForEvent("download");

@@ -1,5 +1,7 @@
 //! `floodwall customer`: shows or changes one customer in the plan in force.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use floodwall_api::routes::plans::Plans;
 use floodwall_api::routes::plans::customer::Customer;
@@ -22,7 +24,7 @@ pub(crate) struct Args {
 enum Action {
     /// A customer's rows
     Show { name: String },
-    /// Add a row, or change some of its cells
+    /// Add a row, or change some of its cells. A new row starts with the settings of the customer's row around it
     Set {
         name: String,
         /// A network, an address, or * for the customer's defaults
@@ -78,7 +80,10 @@ pub(crate) fn run(Args { cluster, action }: Args) -> Result<()> {
         Action::Show { .. } if cluster.json => return output::json(&customer),
         Action::Show { .. } => return print(&customer),
         Action::Set { prefix, cells, .. } => {
-            let mut row = place(&customer, prefix).map(|at| customer.rows.remove(at)).unwrap_or_default();
+            let mut row = match place(&customer, prefix) {
+                Some(at) => customer.rows.remove(at),
+                None => settings_around(&customer, prefix),
+            };
             row.extend(cells.iter().map(|(heading, cell)| (heading.clone(), cell.as_str().into())));
             row.insert("prefix".into(), prefix.to_string().into());
             customer.rows.push(row);
@@ -117,6 +122,19 @@ pub(crate) fn run(Args { cluster, action }: Args) -> Result<()> {
             .for_each(|it| eprintln!("warning: {it}"));
     }
     Ok(())
+}
+
+/// The settings of the customer's narrowest row that holds a prefix. A new row starts with them, since its addresses would
+/// otherwise lose every limit that the command does not name.
+fn settings_around(customer: &Customer, prefix: &str) -> BTreeMap<String, serde_json::Value> {
+    let network = |cell: &str| RowKey::parse("", cell).ok()?.prefix();
+    let (new, rows) = (network(prefix), customer.rows.iter());
+    let around = rows.filter_map(|row| Some((network(row["prefix"].as_str()?)?, row)));
+    let holder = around
+        .filter(|(wider, _)| new.is_some_and(|new| wider.contains(&new)))
+        .max_by_key(|it| it.0.prefix_len());
+    let cells = holder.into_iter().flat_map(|(_, row)| row.clone());
+    cells.filter(|(heading, _)| is_setting(heading) && !is_total(heading)).collect()
 }
 
 /// Says that a default does not reach the rows that have a setting of their own.

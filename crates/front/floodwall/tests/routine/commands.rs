@@ -20,3 +20,15 @@ fn a_command_that_cannot_do_all_that_it_was_asked_says_so() {
     );
     assert!(!said.contains("override host_pps"), "{said}");
 }
+
+#[test]
+fn a_new_row_keeps_the_settings_that_its_addresses_had() {
+    let customers = "customer,prefix,host_pps,host_bps,syn_pps,customer_pps,note\n\
+                     acme,198.18.0.0/15,100k,1G,,,\nacme,198.18.0.0/16,300k,3G,50k,9M,call first\n";
+    let cluster = Cluster::start(BINARY, Spec { customers: customers.into(), ..Spec::default() });
+    cluster.succeed(&["customer", "set", "acme", "198.18.0.7", "host_pps=900k", "syn_pps="]);
+    let shown: serde_json::Value =
+        serde_json::from_str(&cluster.succeed(&["customer", "--json", "show", "acme"])).unwrap();
+    let host = serde_json::json!({"prefix": "198.18.0.7/32", "host_pps": "900k", "host_bps": "3G"});
+    assert!(shown["rows"].as_array().unwrap().contains(&host), "{shown}");
+}

@@ -2,6 +2,7 @@
 
 import { Refusal, call } from "../../api.js";
 import { h } from "../../dom.js";
+import { rowAround } from "../../prefixes.js";
 import { link } from "../../route.js";
 import { confirm } from "../../ui/actions.js";
 import { empty, panel, table } from "../../ui/parts.js";
@@ -83,6 +84,8 @@ export const customerTab = ({ name }) => {
         h("input", { name: heading, value: row?.[heading], required: heading === "prefix" }),
       ),
     );
+    const form = h(".fields", null, fields);
+    if (!row) followRowAround(form, now.rows);
     const content = [
       h(
         "p",
@@ -90,7 +93,7 @@ export const customerTab = ({ name }) => {
         "An empty limit takes the default. Write rates like 500k or 2.5G, a hold like 5m, unusual like 5x and warn_at like 70%.",
       ),
       h("p", null, "A row whose prefix is * gives the defaults for all of this customer's rows."),
-      h(".fields", null, fields),
+      form,
     ];
     confirm(row ? `Change ${row.prefix}` : `Add a row for ${name}`, "Save", content, (form) => {
       const cells = /** @type {Cells} */ (Object.fromEntries(form));
@@ -157,6 +160,20 @@ export const customerTab = ({ name }) => {
     ];
   };
 };
+
+/**
+ * Fills the fields that nobody has typed in from the row around the new one, whose addresses would otherwise lose its limits.
+ * @param {HTMLElement} form @param {Cells[]} rows
+ */
+function followRowAround(form, rows) {
+  const [prefix, ...others] = form.querySelectorAll("input");
+  const untouched = new Set(others.filter((input) => !TOTALS.includes(input.name)));
+  for (const input of untouched) input.oninput = () => untouched.delete(input);
+  prefix?.addEventListener("input", () => {
+    const around = rowAround(rows, prefix.value);
+    for (const input of untouched) input.value = around?.[input.name] ?? "";
+  });
+}
 
 /**
  * A total is for the other rows too, so it moves to the `*` row unless one of them gives it.
