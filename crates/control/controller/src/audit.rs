@@ -4,8 +4,9 @@
 //! entries are compressed, and make room only once they are [`KEEP_DAYS`] old. While the log is full of younger ones, the
 //! tokens that are filling it are refused.
 //!
-//! Programs change single rows all day, and would fill it in a day. So the oldest of those entries are first folded into
-//! one for each token and page, which says how many there were and since when.
+//! Programs change single rows all day, and would fill it in a day. So the oldest such entries of the tokens that are
+//! filling it are first folded into one for each token and page, which says how many there were and since when. Other
+//! tokens' are folded only beyond [`MOST_SPARED`], so one token cannot fold another's.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -24,6 +25,8 @@ const PAGE_ENTRIES: usize = 1000;
 const MOST_PAGE_BYTES: usize = 16 << 20;
 /// A token is filling the log if it has made more of the recent entries than this.
 const FAIR_SHARE: usize = 1000;
+/// So many changes of single rows by tokens that are not filling the log are kept in its pages. They take about a quarter.
+const MOST_SPARED: usize = 250_000;
 
 /// The actions that put and remove one row.
 pub const ROW_ACTIONS: [&str; 2] = ["set-row", "remove-row"];
@@ -45,9 +48,16 @@ pub struct Entry {
 pub(crate) struct Page {
     latest: Time,
     packed: Packed<Arc<Entry>>,
-    /// It has entries of single rows, which can be folded.
-    #[serde(default)]
-    has_rows: bool,
+    rows: Rows,
+}
+
+/// A page's entries of single rows, which can be folded.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Rows {
+    None,
+    Whole,
+    /// So many are left, since their tokens were not filling the log.
+    Spared(usize),
 }
 
 fn is_of_row(entry: &Entry) -> bool {
@@ -59,13 +69,17 @@ impl Page {
         Self {
             latest: entries.iter().map(|entry| entry.at).max().unwrap_or_default(),
             packed: Packed::new(entries),
-            has_rows: entries.iter().any(|entry| is_of_row(entry)),
+            rows: if entries.iter().any(|entry| is_of_row(entry)) { Rows::Whole } else { Rows::None },
         }
     }
 
-    fn fold(&mut self) {
+    fn spared(&self) -> usize {
+        if let Rows::Spared(count) = self.rows { count } else { 0 }
+    }
+
+    fn fold(&mut self, of_token: impl Fn(&str) -> bool) {
         let (rows, mut kept): (Vec<_>, _) =
-            self.packed.unpack().into_iter().partition(|entry| is_of_row(entry));
+            self.packed.unpack().into_iter().partition(|entry| is_of_row(entry) && of_token(&entry.by));
         let mut by_token = BTreeMap::<_, Vec<_>>::new();
         rows.iter().for_each(|entry| by_token.entry(&entry.by).or_default().push(entry));
         kept.extend(by_token.into_values().map(|all| {
@@ -79,7 +93,8 @@ impl Page {
             Arc::new(Entry { action: "change-rows".into(), subject, ..Entry::clone(last) })
         }));
         kept.sort_by_key(|entry| entry.number);
-        *self = Self::new(&kept);
+        let spared = kept.iter().filter(|entry| is_of_row(entry)).count();
+        *self = Self { rows: if spared > 0 { Rows::Spared(spared) } else { Rows::None }, ..Self::new(&kept) };
     }
 
     fn is_old(&self, now: Time) -> bool {
@@ -109,14 +124,27 @@ impl AuditLog {
             while let Some(page) = self.pages.pop_front_if(|it| bytes > MOST_PAGE_BYTES && it.is_old(at)) {
                 bytes -= page.packed.bytes();
             }
-            for page in self.pages.iter_mut().filter(|page| page.has_rows) {
-                if bytes <= MOST_PAGE_BYTES {
-                    break;
-                }
-                bytes -= page.packed.bytes();
-                page.fold();
-                bytes += page.packed.bytes();
-            }
+            self.fold(bytes);
+        }
+    }
+
+    /// Folds changes of single rows until the pages fit, which now have so many bytes.
+    fn fold(&mut self, mut bytes: usize) {
+        let mut shares = BTreeMap::<&str, usize>::new();
+        self.recent.iter().for_each(|entry| *shares.entry(&entry.by).or_default() += 1);
+        while bytes > MOST_PAGE_BYTES {
+            let has_too_many = self.pages.iter().map(Page::spared).sum::<usize>() > MOST_SPARED;
+            let oldest = |test: fn(&Page) -> bool| self.pages.iter().position(test);
+            let place = match has_too_many {
+                // A token that once filled the log goes before those that made a few changes beside it.
+                true => oldest(|it| it.spared() > PAGE_ENTRIES * FAIR_SHARE / RECENT)
+                    .or_else(|| oldest(|it| it.spared() > 0)),
+                false => oldest(|it| it.rows == Rows::Whole),
+            };
+            let Some(page) = place.map(|it| &mut self.pages[it]) else { return };
+            bytes -= page.packed.bytes();
+            page.fold(|name| has_too_many || shares.get(name).is_some_and(|it| *it > FAIR_SHARE));
+            bytes += page.packed.bytes();
         }
     }
 
@@ -177,6 +205,43 @@ mod tests {
         };
         assert_eq!((all.iter().map(count).sum::<usize>(), &*all[all.len() - 1].comment), (120_001, "kept"));
         assert!(all.len() < 120_000 && all.is_sorted_by(|later, earlier| later.number > earlier.number));
+    }
+
+    #[test]
+    fn a_token_folds_only_its_own_changes_of_rows() {
+        for action in ["set-row", "block"] {
+            let (mut log, mut rng) = (AuditLog::default(), SmallRng::seed_from_u64(1));
+            (0..300).for_each(|_| {
+                log.record(Deed { action: "set-row".into(), ..deed("ana", String::new()) }, Time(0))
+            });
+            for _ in 0..120_000 {
+                let comment = Alphanumeric.sample_string(&mut rng, 500);
+                log.record(Deed { action: action.into(), ..deed("feed", comment) }, Time(0));
+            }
+            assert_eq!(log.into_latest_first().filter(|it| it.by == "ana" && is_of_row(it)).count(), 300);
+        }
+    }
+
+    #[test]
+    fn many_tokens_that_change_rows_do_not_fill_the_log() {
+        let (mut log, mut rng) = (AuditLog::default(), SmallRng::seed_from_u64(1));
+        for nth in 0..600_000 {
+            let row = deed(&format!("feed {}", nth % 60), Alphanumeric.sample_string(&mut rng, 50));
+            log.record(Deed { action: "set-row".into(), ..row }, Time(0));
+        }
+        assert!(bytes_of(log.pages.iter()) <= MOST_PAGE_BYTES && log.pages[0].rows == Rows::None);
+    }
+
+    /// Thirty days of ten changes a second are 26 million entries, which the replicated state has no room for.
+    #[test]
+    #[should_panic = "its first entry was folded"]
+    fn known_issue_a_token_can_fold_its_own_change_of_a_row() {
+        let (mut log, mut rng) = (AuditLog::default(), SmallRng::seed_from_u64(1));
+        for _ in 0..120_000 {
+            let row = deed("feed", Alphanumeric.sample_string(&mut rng, 500));
+            log.record(Deed { action: "set-row".into(), ..row }, Time(0));
+        }
+        assert_eq!(log.into_latest_first().last().unwrap().number, 1, "its first entry was folded");
     }
 
     #[test]
