@@ -48,12 +48,12 @@ impl News {
 pub type Unheard = BTreeMap<NodeName, Option<Vec<IpAddr>>>;
 
 impl Hearing {
-    /// Who would be unheard without the `leaving` collectors, if no collector that `is_drained` is relied on either.
+    /// Who would be unheard after some departures, if no collector that `is_drained` is relied on either.
     ///
     /// A drained collector whose stand-in leaves needs no look of its own, since that one's stand-in then has its export too.
-    pub(crate) fn unheard(&self, leaving: &BTreeSet<NodeName>, is_drained: impl Fn(&str) -> bool) -> Unheard {
-        let stays = |other: &NodeName| !leaving.contains(other) && !is_drained(other);
-        let needs = leaving.iter().map(|collector| {
+    pub(crate) fn unheard(&self, departures: &Departures, is_drained: impl Fn(&str) -> bool) -> Unheard {
+        let stays = |other: &NodeName| departures.spare(other) && !is_drained(other);
+        let needs = departures.leaving.iter().map(|collector| {
             let routers = self.collectors.get(collector).map(|routers| {
                 let alone = routers.iter().filter(|(_, stand_ins)| !stand_ins.iter().any(stays));
                 Vec::from_iter(alone.map(|(router, _)| *router))
@@ -115,6 +115,33 @@ impl Hearing {
         if self.kinships.keys().flatten().any(&is_gone) {
             Arc::make_mut(&mut self.kinships).retain(|pair, _| !pair.iter().any(&is_gone));
         }
+    }
+}
+
+/// The collectors that a change takes away.
+#[derive(Clone, Default)]
+pub(crate) struct Departures {
+    /// Each of their routers needs a stand-in.
+    pub(crate) leaving: BTreeSet<NodeName>,
+    /// Those that get another address or key, which cuts them off until they are started anew. They stand in for nobody.
+    pub(crate) replaced: BTreeSet<NodeName>,
+}
+
+impl Departures {
+    pub(crate) fn of_nodes(plan: &Plan, nodes: &BTreeSet<NodeName>) -> Self {
+        Self { leaving: &collectors_of(plan) & nodes, ..Self::default() }
+    }
+
+    fn spare(&self, collector: &NodeName) -> bool {
+        !self.leaving.contains(collector) && !self.replaced.contains(collector)
+    }
+
+    pub(crate) fn between(old: &Plan, new: &Plan) -> Self {
+        let changed =
+            old.with_role(Role::Collector).filter(|it| !new.with_role(Role::Collector).any(|new| new == *it));
+        let (leaving, changed) =
+            (&collectors_of(old) - &collectors_of(new), changed.map(|it| it.name.clone()));
+        Self { replaced: changed.filter(|it| !leaving.contains(it)).collect(), leaving }
     }
 }
 

@@ -17,7 +17,7 @@ use crate::amendment::Amendment;
 use crate::dating::Cause;
 use crate::drains::{Drain, Drains};
 use crate::files::{Base, Draft, PackedTexts};
-use crate::hearing::{Hearing, News, collectors_of};
+use crate::hearing::{Departures, Hearing, News, collectors_of};
 use crate::orders;
 use crate::plans::{Found, Registry, Rejection, Reloaded};
 use crate::repeats::Repeats;
@@ -269,14 +269,10 @@ impl State {
         }
     }
 
-    pub(crate) fn retired_by(&self, plan: &Plan) -> BTreeSet<NodeName> {
-        self.registry.newest().map(|newest| &collectors_of(newest) - &collectors_of(plan)).unwrap_or_default()
-    }
-
-    /// Whether every router is still heard without some nodes. It decides drains and retirements alike.
-    fn check_hearing(&self, nodes: &BTreeSet<NodeName>, at: Time) -> Result<(), Denial> {
-        let leaving = self.registry.newest().map(|newest| &collectors_of(newest) & nodes).unwrap_or_default();
-        let unheard = self.hearing.unheard(&leaving, |name| self.drains.until(name, at).is_some());
+    /// Whether every router is still heard after a change to the newest plan. It decides drains and retirements alike.
+    fn check_hearing(&self, change: impl FnOnce(&Plan) -> Departures, at: Time) -> Result<(), Denial> {
+        let departures = self.registry.newest().map(|newest| change(newest)).unwrap_or_default();
+        let unheard = self.hearing.unheard(&departures, |name| self.drains.until(name, at).is_some());
         unheard.is_empty().then_some(()).ok_or(Denial::Unheard)
     }
 
@@ -418,14 +414,14 @@ impl State {
             }
             Request::Reload(draft) => {
                 if !draft.allows_removal && self.registry.accepts(draft.base) {
-                    self.check_hearing(&self.retired_by(&draft.plan), at)?;
+                    self.check_hearing(|newest| Departures::between(newest, &draft.plan), at)?;
                 }
                 let fits = self.check_budget(&draft, at);
                 reloaded(fits.and_then(|()| self.registry.reload(*draft, &deed.by.name, at)))
             }
             Request::Amend(amendment) => reloaded(self.registry.amend(*amendment, &deed.by.name, at)),
             Request::BeginDrain(drain, judged) => {
-                self.check_hearing(&drain.nodes, at)?;
+                self.check_hearing(|newest| Departures::of_nodes(newest, &drain.nodes), at)?;
                 let begun = Outcome::Drained(drain.nodes.iter().cloned().collect(), drain.until);
                 self.drains.begin(drain, judged, at).map(|()| (begun, None))?
             }

@@ -198,6 +198,12 @@ impl Survey {
             && self.verdict(name, router, other) >= if is_busy { Verdict::Proved } else { Verdict::Unknown }
     }
 
+    /// Whether a collector runs and has had routers, but cannot hand its counts to some shard.
+    pub(super) fn is_stranded(&self, collector: &NodeName) -> bool {
+        self.reports.get(collector).is_some_and(|it| it.up_for_ms.is_some() && !it.routers.is_empty())
+            && !self.serves(collector)
+    }
+
     fn serves(&self, collector: &NodeName) -> bool {
         self.reports.get(collector).is_some_and(|it| it.up_for_ms.is_some())
             && self.do_most_of_each_shard(|it| !it.unheard.contains(collector))
@@ -228,6 +234,7 @@ mod tests {
     use floodwall_model::{Policy, Role};
 
     use super::*;
+    use crate::hearing::Departures;
 
     const BUSY: Reception = Reception {
         state: ExporterState::Live,
@@ -292,7 +299,9 @@ mod tests {
         }
 
         fn can_spare(&self, nth: u32) -> bool {
-            self.record.unheard(&[collector(nth)].into(), |_| false).is_empty()
+            self.record
+                .unheard(&Departures::of_nodes(&self.plan, &[collector(nth)].into()), |_| false)
+                .is_empty()
         }
 
         fn report(&mut self, nth: u32) -> &mut Report {
@@ -346,6 +355,34 @@ mod tests {
         cluster.record = Survey::new(cluster.plan.clone(), cluster.reports.clone(), &cluster.comparisons)
             .doubt(&cluster.record);
         assert_eq!([0, 10, 20].map(|it| cluster.can_spare(it)), [false, false, true]);
+    }
+
+    #[test]
+    fn a_stand_in_that_the_same_plan_replaces_is_not_relied_on() {
+        let mut cluster = Tier1::new();
+        cluster.survey();
+        let can_retire_beside = |replaced| {
+            let mut members =
+                Vec::from_iter(cluster.plan.members.iter().filter(|it| it.name != collector(10)).cloned());
+            members
+                .iter_mut()
+                .filter(|it| it.name == collector(replaced))
+                .for_each(|it| it.key_generation += 1);
+            let plan = Plan { members: members.into(), ..Plan::clone(&cluster.plan) };
+            cluster.record.unheard(&Departures::between(&cluster.plan, &plan), |_| false).is_empty()
+        };
+        assert_eq!([11, 50].map(can_retire_beside), [false, true]);
+    }
+
+    #[test]
+    fn a_running_collector_is_stranded_while_a_shard_is_down() {
+        let mut cluster = Tier1::new();
+        cluster.report(1).up_for_ms = None;
+        for (replica, is_stranded) in [("replica-3", false), ("replica-4", false), ("replica-5", true)] {
+            cluster.comparisons.remove(replica);
+            let survey = Survey::new(cluster.plan.clone(), cluster.reports.clone(), &cluster.comparisons);
+            assert_eq!([0, 1].map(|it| survey.is_stranded(&collector(it))), [is_stranded, false]);
+        }
     }
 
     #[test]

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
 use super::survey::{Report, Survey};
-use super::{Hearing, Unheard, collectors_of};
+use super::{Departures, Hearing, Unheard};
 use crate::Handle;
 use crate::state::Change;
 
@@ -65,21 +65,42 @@ impl Handle {
         self.0.comparisons.0.lock().unwrap().values().flat_map(|it| it.lesser.iter().cloned()).collect()
     }
 
-    /// The collectors in force that a plan lacks.
-    pub fn retired_by(&self, plan: &Plan) -> BTreeSet<NodeName> {
-        self.0.state.borrow().retired_by(plan)
+    /// Who would be unheard without some nodes.
+    pub async fn unheard_without(&self, nodes: &BTreeSet<NodeName>) -> Unheard {
+        self.unheard_after(Departures::of_nodes(self.plans_or_files().newest(), nodes)).await
     }
 
-    /// Who would be unheard without some nodes, going by the record and by the present health of its stand-ins. It waits for a
-    /// proof that is on its way. The log decides again as it commits, by the record alone.
-    pub async fn unheard_without(&self, nodes: &BTreeSet<NodeName>) -> Unheard {
-        let leaving = &collectors_of(self.plans_or_files().newest()) & nodes;
+    /// Who would be unheard without the collectors that a plan retires.
+    pub async fn unheard_under(&self, plan: &Plan) -> Unheard {
+        self.unheard_after(self.departures_under(plan)).await
+    }
+
+    /// The running collectors that a plan retires while some shard is down, or does not hear them. They may have the only
+    /// copy of their counts.
+    pub async fn stranded_under(&self, plan: &Plan) -> Vec<NodeName> {
+        let leaving = Some(self.departures_under(plan).leaving).filter(|it| !it.is_empty());
+        let Some(leaving) = leaving else { return Vec::new() };
+        let stranded = move |survey: &Survey, _: &Hearing| {
+            leaving.into_iter().filter(|it| survey.is_stranded(it)).collect()
+        };
+        self.survey(stranded).await.unwrap_or_default()
+    }
+
+    fn departures_under(&self, plan: &Plan) -> Departures {
+        let state = self.0.state.borrow();
+        state.registry.newest().map(|newest| Departures::between(newest, plan)).unwrap_or_default()
+    }
+
+    /// It goes by the record and by the present health of its stand-ins, and waits for a proof that is on its way. The log
+    /// decides again as it commits, by the record alone.
+    async fn unheard_after(&self, departures: Departures) -> Unheard {
+        let leaving = &departures.leaving;
         let until = Instant::now() + PROVED_WITHIN;
         while !leaving.is_empty() {
-            let (asked, drains, now) = (leaving.clone(), self.drains(), self.now());
+            let (asked, drains, now) = (departures.clone(), self.drains(), self.now());
             let judge = move |survey: &Survey, record: &Hearing| {
                 let is_drained = |name: &str| drains.until(name, now).is_some();
-                let stays = |name: &NodeName| !asked.contains(name) && !is_drained(name);
+                let stays = |name: &NodeName| asked.spare(name) && !is_drained(name);
                 let unheard = survey.doubt(record).unheard(&asked, is_drained);
                 let may_pass = unheard.iter().all(|(name, routers)| {
                     routers.iter().flatten().all(|router| survey.may_change(name, *router, stays))

@@ -63,10 +63,22 @@ pub(super) fn objections(unheard: &Unheard) -> impl Iterator<Item = String> {
 
 /// Names the routers that a plan would leave unheard.
 pub(super) async fn left_unheard(api: &Api, plan: &Plan) -> Option<String> {
-    let unheard = api.controller.unheard_without(&api.controller.retired_by(plan)).await;
+    let unheard = api.controller.unheard_under(plan).await;
     let routers = Vec::from_iter(unheard.values().flatten().flatten().sorted().dedup());
     match routers.is_empty() {
         true => objections(&unheard).next(),
         false => Some(format!("without the retired collectors, none would hear {}", some_of(&routers))),
     }
+}
+
+/// Names the collectors whose counts would be lost if they were retired and stopped now.
+pub(super) async fn left_stranded(api: &Api, plan: &Plan) -> Option<String> {
+    let stranded = api.controller.stranded_under(plan).await;
+    (!stranded.is_empty()).then(|| {
+        format!(
+            "some shard's replicas do not hear {}, which may have the only copy of the last minutes' counts; bring those \
+             replicas back first, or stop the collector to give its counts up",
+            some_of(&stranded)
+        )
+    })
 }

@@ -18,7 +18,7 @@ use super::merge::{merge, touched};
 use super::texts::{InForce, Texts};
 use super::{ChangesQuery, changes_of, digest_text};
 use crate::offload::offload;
-use crate::routes::hearing::left_unheard;
+use crate::routes::hearing::{left_stranded, left_unheard};
 use crate::routes::{json, most};
 use crate::{Api, Error};
 
@@ -193,6 +193,9 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
             now.version
         )));
     }
+    if query.force || !stale {
+        check_counts(&api, &draft).await?;
+    }
     if !query.allow_removal && (query.force || !stale) {
         removal.map_or(Ok(()), |removal| Err(unconfirmed(&removal)))?;
         check_routers(&api, &draft).await?;
@@ -217,16 +220,27 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
 }
 
 async fn check_routers(api: &Api, draft: &Draft) -> Result<(), Error> {
+    let Some(unheard) = lasting(|| left_unheard(api, draft.plan())).await else { return Ok(()) };
+    Err(Error::Refused(format!(
+        "{unheard}; point the routers elsewhere first, or confirm it with `--allow-removal` (`?allow_removal=true`)"
+    )))
+}
+
+/// `--allow-removal` does not confirm this, since an outage makes a retirement need that for its routers anyway.
+async fn check_counts(api: &Api, draft: &Draft) -> Result<(), Error> {
+    lasting(|| left_stranded(api, draft.plan())).await.map_or(Ok(()), |why| Err(Error::Refused(why)))
+}
+
+/// An objection that does not pass by itself within a few seconds.
+async fn lasting<F: Future<Output = Option<String>>>(objection: impl Fn() -> F) -> Option<String> {
     let until = Instant::now() + MOVES_SHOW_WITHIN;
-    while let Some(unheard) = left_unheard(api, draft.plan()).await {
+    loop {
+        let why = objection().await?;
         if Instant::now() >= until {
-            return Err(Error::Refused(format!(
-                "{unheard}; point the routers elsewhere first, or confirm it with `--allow-removal` (`?allow_removal=true`)"
-            )));
+            return Some(why);
         }
         sleep(Duration::from_millis(250)).await;
     }
-    Ok(())
 }
 
 pub(super) fn unconfirmed(removal: &str) -> Error {
