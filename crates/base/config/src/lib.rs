@@ -44,9 +44,10 @@ use floodwall_model::{Customers, Member, Plan, Role};
 
 pub use base::Turn;
 pub use customers::{
-    BGP_HEADINGS, Cells, Excerpt, Holdings, LineChanges, NameKey, Owners, Revisions, RowEdits, RowKey, Scope,
-    Sheet, Synced, as_text_cell, changed_customers, edit_rows, idle_defaults, ignored_columns, is_setting,
-    is_total, merge_customers, name_cell, parse_customers, rows_of, settings_of, sync_rows, write_customers,
+    Cells, Excerpt, Holdings, LineChanges, NameKey, Owners, Revisions, RouteTag, RowEdits, RowKey, Scope,
+    Sheet, Synced, as_text_cell, changed_customers, edit_rows, idle_defaults, idle_route_tags,
+    ignored_columns, is_setting, is_total, merge_customers, name_cell, parse_customers, route_tags, rows_of,
+    settings_of, sync_rows, write_customers,
 };
 pub use download::{keeps_changes, split_download};
 pub use error::Error;

@@ -25,5 +25,5 @@ mod store;
 mod wanted;
 
 pub use driver::start;
-pub use edge::bgp::feed::{Announcement, FeedError, read_feed};
+pub use edge::bgp::feed::{Announcement, FeedError, Origin, Peers, read_feed};
 pub use handle::{Handle, InstalledFilter};

@@ -77,7 +77,9 @@ fn stale_bundles(config: &Config) -> Result<Vec<String>> {
 }
 
 fn unread_columns(customers: &SourceFile) -> Result<impl Iterator<Item = String> + use<>> {
-    Ok(ignored_columns(customers)?.into_iter().map(|heading| format!("the column {heading:?} is not read")))
+    let whole =
+        ignored_columns(customers)?.into_iter().map(|heading| format!("the column {heading:?} is not read"));
+    Ok(whole.chain(floodwall_config::idle_route_tags(customers)?))
 }
 
 /// For the commands that put a customer file to use, since a setting under a heading of its own would do nothing.

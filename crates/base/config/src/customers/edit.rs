@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use csv::{StringRecord, Terminator, WriterBuilder};
 use ipnet::IpNet;
 
-use super::header::{Column, Header, plain};
+use super::header::{Column, Header};
 use super::sync::retire_comments;
 use super::write::{as_text_cell, from_text_cell, name_cell};
 use super::{RowKey, is_filler, name_of, parse_communities, parse_flag};
@@ -43,8 +43,7 @@ pub struct Holdings {
 impl Holdings {
     pub fn read(source: &SourceFile) -> Result<Self, Error> {
         let (header, records) = Header::find(source)?;
-        let usual = |name: &String| if name.starts_with('#') { name.clone() } else { plain(name) };
-        let (names, mut all) = (Vec::from_iter(header.names().iter().map(usual)), Self::default());
+        let (names, mut all) = (header.plain_names(), Self::default());
         for record in records {
             let (_, record) = record?;
             match RowKey::of(&record, &header) {

@@ -215,6 +215,11 @@ impl Header {
             .map(number)
             .collect()
     }
+
+    /// The same in lower case, with underscores between their words.
+    pub(super) fn plain_names(&self) -> Vec<String> {
+        self.names().into_iter().map(|name| if name.starts_with('#') { name } else { plain(&name) }).collect()
+    }
 }
 
 fn columns(headings: &StringRecord) -> Result<Vec<Column>, String> {

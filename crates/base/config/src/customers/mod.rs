@@ -1,5 +1,6 @@
 //! The customer file: CSV, as typed or as a spreadsheet saved it.
 
+mod bgp;
 mod defaults;
 mod edit;
 mod escalation;
@@ -19,8 +20,9 @@ mod write;
 use std::collections::HashMap;
 
 use csv::StringRecord;
-use floodwall_model::{Action, Communities, Customers};
+use floodwall_model::{Action, Communities, Community, Customers};
 
+pub use self::bgp::{RouteTag, idle_route_tags, route_tags};
 pub use self::defaults::idle_defaults;
 use self::defaults::{Settings, Totals};
 pub use self::edit::{Cells, Holdings, RowEdits, edit_rows, is_setting, rows_of};
@@ -43,9 +45,6 @@ const MOST_PROBLEMS: usize = 10;
 const LONGEST_NAME: usize = 256;
 /// What a sync writes to make a comment of a row.
 const UNLISTED: &str = "# unlisted:";
-
-/// The notes in a `*` row by which a sync finds the customer's routes.
-pub const BGP_HEADINGS: [&str; 2] = ["community", "origin_as"];
 
 /// Reads a customer file. A limit that is absent or empty takes its value from the customer's `*` row, or else
 /// from `defaults`.
@@ -129,7 +128,7 @@ pub fn ignored_columns(source: &SourceFile) -> Result<Vec<String>, Error> {
     let remarks = columns.into_iter().zip(&headings).filter(|(column, _)| *column == Column::Remark);
     Ok(remarks
         .map(|(_, heading)| heading.trim().to_owned())
-        .filter(|heading| !heading.starts_with('#') && !BGP_HEADINGS.contains(&&*header::plain(heading)))
+        .filter(|heading| !heading.starts_with('#') && !bgp::HEADINGS.contains(&&*header::plain(heading)))
         .collect())
 }
 
@@ -354,15 +353,22 @@ fn parse_action(text: &str, decimal: char) -> Result<Action, String> {
     }
 }
 
-/// Reads a list, or `none`. A spreadsheet takes `64500:20` for a time and saves `64500:20:00`, which would pass for another community.
 fn parse_communities(cell: &str) -> Result<Communities, String> {
+    Communities::new(listed(cell).map(parse_community).collect::<Result<Vec<_>, _>>()?)
+}
+
+/// The words of a cell that has a list, or `none`.
+fn listed(cell: &str) -> impl Iterator<Item = &str> {
     let words = cell.trim_start_matches('\'').split(|c: char| c.is_whitespace() || ",;".contains(c));
-    let read = |word: &str| match word.split(':').any(|part| part.len() > 1 && part.starts_with('0')) {
+    words.filter(|word| !word.is_empty() && !cell.eq_ignore_ascii_case("none"))
+}
+
+/// A spreadsheet takes `64500:20` for a time and saves `64500:20:00`, which would pass for another community.
+fn parse_community(word: &str) -> Result<Community, String> {
+    match word.split(':').any(|part| part.len() > 1 && part.starts_with('0')) {
         true => Err(format!("{word:?} looks like a time; have the spreadsheet treat this column as text")),
         false => word.to_ascii_lowercase().parse(),
-    };
-    let all = words.filter(|word| !word.is_empty() && !cell.eq_ignore_ascii_case("none")).map(read);
-    Communities::new(all.collect::<Result<Vec<_>, _>>()?)
+    }
 }
 
 /// Whether automatic rules are to match whole protocols and signatures.

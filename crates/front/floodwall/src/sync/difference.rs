@@ -15,6 +15,9 @@ pub(super) fn is_announced<'a>(announced: &Announced<'a>, row: IpNet, customer: 
         || IpNet::aggregate(&inside().filter(|it| it.1 == customer).map(|it| it.0).collect()) == [row]
 }
 
+/// Prefixes with their new owners.
+pub(super) type Part<'a> = Vec<(IpNet, &'a str)>;
+
 #[derive(Debug, Default)]
 pub(super) struct Difference<'a> {
     /// The prefixes that get a new owner, and those inside them, which would otherwise go along.
@@ -47,6 +50,22 @@ impl<'a> Difference<'a> {
             }
         }
         all
+    }
+
+    /// Cuts what is listed into parts that can each be sent without the others, with those that take from nobody first.
+    ///
+    /// A prefix is in the part of a wider one that would take it along, which is one that has the same owner now.
+    pub(super) fn into_parts(self, rows: &BTreeMap<IpNet, String>) -> Vec<Part<'a>> {
+        let around = |prefix| successors(Some(prefix), IpNet::supernet);
+        let owner = |prefix| around(prefix).find_map(|it| rows.get(&it));
+        let mut parts = BTreeMap::<_, Part<'a>>::new();
+        for (&prefix, &customer) in &self.listed {
+            let present = owner(prefix);
+            let widest =
+                around(prefix).filter(|it| self.listed.contains_key(it) && owner(*it) == present).last();
+            parts.entry(present.and(widest)).or_default().push((prefix, customer));
+        }
+        parts.into_values().collect()
     }
 }
 
@@ -95,6 +114,18 @@ mod tests {
     fn a_conflict_keeps_the_owner_and_holds_up_nothing_else() {
         let announced = "10.0.0.0/24=b 10.0.1.0/24=a 10.0.1.0/24=b 10.0.2.0/24=b";
         assert_eq!(compare("10.0.0.0/24=a", &[], announced), ["10.0.2.0/24=b", "10.0.0.0/24 10.0.1.0/24"]);
+    }
+
+    #[test]
+    fn a_part_has_only_the_prefixes_that_would_go_along_with_its_widest() {
+        let rows = pairs("10.0.0.0/16=a").map(|(net, name)| (net, name.to_owned())).collect();
+        let announced =
+            pairs("10.0.0.0/8=c 10.0.0.0/20=b 10.0.1.0/24=a 10.0.16.0/20=b 11.0.0.0/8=b").collect();
+        let parts = ["10.0.0.0/8=c 11.0.0.0/8=b", "10.0.0.0/20=b 10.0.1.0/24=a", "10.0.16.0/20=b"];
+        assert_eq!(
+            Difference::between(&rows, &BTreeSet::new(), &announced).into_parts(&rows),
+            parts.map(|it| Vec::from_iter(pairs(it)))
+        );
     }
 
     #[test]

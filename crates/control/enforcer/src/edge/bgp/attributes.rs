@@ -100,15 +100,27 @@ pub(super) fn read_communities(attributes: &[Vec<u8>]) -> Vec<Community> {
     standard.chain(large).collect()
 }
 
-/// The last AS of a received route's path, which GoBGP keeps in four bytes. An empty path has none, nor has one that ends in a set.
-pub(super) fn origin(attributes: &[Vec<u8>]) -> Option<u32> {
+/// Where a route comes from, as RFC 6811 has it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Origin {
+    /// The last AS of its path.
+    Last(u32),
+    /// Its path is empty, or stays within a confederation. So it is from the sending router's own AS, which this is.
+    Own(u32),
+}
+
+/// GoBGP keeps each AS of a path in four bytes. A path that ends in a set has no origin.
+pub(super) fn origin(attributes: &[Vec<u8>], senders_as: u32) -> Option<Origin> {
     const AS_PATH: u8 = 2;
     const SEQUENCE: u8 = 2;
-    let (mut rest, mut origin) = (value(attributes, AS_PATH), None);
+    const CONFEDERATED: [u8; 2] = [3, 4];
+    let (mut rest, mut origin) = (value(attributes, AS_PATH), Some(Origin::Own(senders_as)));
     while let [kind, count, after @ ..] = rest {
-        let (numbers, after) = after.split_at_checked(4 * usize::from(*count))?;
-        (rest, origin) =
-            (after, numbers.last_chunk().filter(|_| *kind == SEQUENCE).copied().map(u32::from_be_bytes));
+        let numbers;
+        (numbers, rest) = after.split_at_checked(4 * usize::from(*count))?;
+        if let Some(last) = numbers.last_chunk().filter(|_| !CONFEDERATED.contains(kind)) {
+            origin = (*kind == SEQUENCE).then_some(Origin::Last(u32::from_be_bytes(*last)));
+        }
     }
     origin
 }
@@ -124,4 +136,17 @@ fn attribute(flags: u8, kind: u8, value: &[u8]) -> Vec<u8> {
         [high, low] => vec![flags | LONG, kind, high, low],
     };
     [&header, value].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_route_that_has_not_left_its_as_or_confederation_has_the_senders_origin() {
+        let of = |path: &[u8]| origin(&[attribute(0x40, 2, path)], 9);
+        assert_eq!([of(&[]), of(&[3, 1, 0, 0, 0, 5])], [Some(Origin::Own(9)); 2]);
+        assert_eq!(of(&[3, 1, 0, 0, 0, 5, 2, 2, 0, 0, 0, 6, 0, 0, 0, 7]), Some(Origin::Last(7)));
+        assert_eq!(of(&[2, 1, 0, 0, 0, 6, 1, 1, 0, 0, 0, 7]), None);
+    }
 }

@@ -1,11 +1,13 @@
 //! Reads what routers announce to a GoBGP that serves no edge, so that a sync can follow it.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use floodwall_config::edge::Community;
 use ipnet::IpNet;
 
 use super::attributes;
+pub use super::attributes::Origin;
 use super::gobgp::Gobgp;
 use super::nlri::{FLOWSPEC, UNICAST};
 
@@ -13,8 +15,17 @@ use super::nlri::{FLOWSPEC, UNICAST};
 #[derive(Debug)]
 pub struct Announcement {
     pub prefix: IpNet,
-    pub origin_as: Option<u32>,
+    pub origin: Option<Origin>,
     pub communities: Vec<Community>,
+}
+
+/// GoBGP's neighbours at one look.
+#[derive(Debug, Default)]
+pub struct Peers {
+    /// Those that it lists. One whose session lasted through the look has the second at which that began.
+    pub up_since: BTreeMap<String, Option<i64>>,
+    /// It forgets a neighbour from one of these ranges as soon as its session ends.
+    pub dynamic: Vec<IpNet>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -28,11 +39,8 @@ pub enum FeedError {
     NoSession,
 }
 
-/// Gives `note` every path from every neighbour, whatever the import policy says. Returns the neighbours whose sessions are down.
-pub async fn read_feed(
-    api: SocketAddr,
-    mut note: impl FnMut(Announcement),
-) -> Result<Vec<String>, FeedError> {
+/// Gives `note` every path from every neighbour, whatever the import policy says.
+pub async fn read_feed(api: SocketAddr, mut note: impl FnMut(Announcement)) -> Result<Peers, FeedError> {
     let mut gobgp = Gobgp::new(api);
     let neighbours = gobgp.neighbours().await?;
     let mut families = neighbours.sessions.iter().flat_map(|it| &it.families);
@@ -42,16 +50,20 @@ pub async fn read_feed(
         return Err(FeedError::NoSession);
     }
     for session in &neighbours.sessions {
+        let ([_, senders_as], _) = session.ends;
         for afi in [1, 2].into_iter().filter(|afi| session.families.contains(&(*afi, UNICAST))) {
             let note = |prefix, all: &[Vec<u8>]| {
                 note(Announcement {
                     prefix,
-                    origin_as: attributes::origin(all),
+                    origin: attributes::origin(all, senders_as),
                     communities: attributes::read_communities(all),
                 })
             };
             gobgp.received(&session.neighbour, afi, note).await?;
         }
     }
-    Ok(neighbours.lost)
+    // A session that ended meanwhile took its routes along.
+    let (mut up_since, after) = (neighbours.up_since, gobgp.neighbours().await?.up_since);
+    up_since.iter_mut().filter(|(name, since)| after.get(*name) != Some(since)).for_each(|it| *it.1 = None);
+    Ok(Peers { up_since, dynamic: gobgp.dynamic_ranges().await? })
 }

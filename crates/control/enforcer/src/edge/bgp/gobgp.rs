@@ -87,6 +87,8 @@ pub(super) struct Neighbours {
     pub(super) lost: Vec<String>,
     /// Those that have sent GoBGP routes, and how many.
     pub(super) senders: BTreeMap<String, u64>,
+    /// Every one that is listed, with the second at which its session began if it has one.
+    pub(super) up_since: BTreeMap<String, Option<i64>>,
 }
 
 /// An established BGP session.
@@ -152,10 +154,23 @@ impl Gobgp {
             all.lost.extend(is_lost.then(address));
             let received: u64 = peer.afi_safis.iter().flat_map(|it| &it.state).map(|it| it.received).sum();
             all.senders.extend((received > 0).then(|| (address(), received)));
+            let began = peer.timers.as_ref().and_then(|it| it.state.as_ref()?.uptime.as_ref());
+            let is_up = state.session_state == ESTABLISHED;
+            all.up_since.insert(address(), is_up.then(|| began.map_or(0, |it| it.seconds)));
             all.sessions.extend(response.peer.and_then(Peer::session));
         }
         all.sessions.sort();
         Ok(all)
+    }
+
+    /// The ranges from which it takes any neighbour. It lists such a neighbour only while they are connected.
+    pub(super) async fn dynamic_ranges(&mut self) -> Result<Vec<IpNet>, Status> {
+        let (mut stream, mut ranges) =
+            (self.stream::<_, ListDynamicNeighborResponse>("ListDynamicNeighbor", ()).await?, Vec::new());
+        while let Some(response) = stream.message().await? {
+            ranges.extend(response.dynamic_neighbor.and_then(|it| it.prefix.parse::<IpNet>().ok()));
+        }
+        Ok(ranges)
     }
 
     pub(super) async fn open(&mut self, neighbour: String) -> Result<(), Status> {

@@ -158,6 +158,8 @@ pub(super) struct Peer {
     pub(super) conf: Option<PeerConf>,
     #[prost(message, optional, tag = "5")]
     pub(super) state: Option<PeerState>,
+    #[prost(message, optional, tag = "6")]
+    pub(super) timers: Option<Timers>,
     #[prost(message, optional, tag = "7")]
     pub(super) transport: Option<Transport>,
     #[prost(message, optional, tag = "8")]
@@ -166,6 +168,37 @@ pub(super) struct Peer {
     pub(super) graceful_restart: Option<GracefulRestart>,
     #[prost(message, repeated, tag = "10")]
     pub(super) afi_safis: Vec<AfiSafi>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct Timers {
+    #[prost(message, optional, tag = "2")]
+    pub(super) state: Option<TimersState>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct TimersState {
+    /// When the session was established.
+    #[prost(message, optional, tag = "6")]
+    pub(super) uptime: Option<Timestamp>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct Timestamp {
+    #[prost(int64, tag = "1")]
+    pub(super) seconds: i64,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct ListDynamicNeighborResponse {
+    #[prost(message, optional, tag = "1")]
+    pub(super) dynamic_neighbor: Option<DynamicNeighbor>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct DynamicNeighbor {
+    #[prost(string, tag = "1")]
+    pub(super) prefix: String,
 }
 
 #[derive(Clone, PartialEq, Message)]
