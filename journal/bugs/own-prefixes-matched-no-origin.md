@@ -1,0 +1,11 @@
+# The carrier's own prefixes matched no `origin_as`
+
+**Found by** a model-run tester.
+
+**How it showed.** A customer for the carrier's own services had its AS as `origin_as`. Its rows were removed while they were announced over iBGP.
+
+**Cause.** A route with an empty path had no origin.
+
+**Fix.** Such a route, and one that has not left a confederation, has the sending router's AS as its origin. That claims only addresses that are nobody else's. [The decision](../what-a-bgp-sync-may-conclude.md) says why.
+
+**Test.** `the_carriers_own_as_claims_only_what_is_nobody_elses`, and `regressions/ops/own_prefixes_match_no_origin.py`.
