@@ -16,7 +16,7 @@ if "communit" in (said := cluster.run("check")):
 _, router = cluster.gobgp()
 with cluster:
     need(lambda: router.is_up, 20, "the BGP session")
-    cluster.add(HOST)
+    cluster.add("198.18.0.7")
     need(router.flows, 10, "the route")
     has_it = "64500:100" in sh("gobgp", "global", "rib", "-a", "ipv4-flowspec")
     finish(has_it, f"`check` says nothing of the column, and the route {'has' if has_it else 'lacks'} the community")
