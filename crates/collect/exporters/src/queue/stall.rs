@@ -8,6 +8,7 @@
 //! The stall then lasts until the slowest harmful drain is over. It ends sooner only if the agent is plainly steady:
 //!
 //! - It has next to nothing to send.
+//! - Only the collector has been seen to fall silent, so the traffic may just have fallen meanwhile. And no backlog follows.
 //! - It has sent a backlog, and has slowed down for as long as that took.
 //! - It has come back at its old pace, and has kept that for as long as its missing samples would fill.
 
@@ -106,6 +107,8 @@ pub(super) struct Stall {
     is_idle: bool,
     /// How many of its last turns have each followed a silence.
     pub(super) silences: u32,
+    /// The collector did not listen in its silence.
+    pub(super) may_be_none: bool,
     pub(super) backlog: Backlog,
 }
 
@@ -135,6 +138,7 @@ impl Stall {
             lone: Tally::default(),
             is_idle: false,
             silences: 0,
+            may_be_none: false,
             backlog: Backlog::new(began.0, pace, usual_gap),
         }
     }
@@ -262,6 +266,11 @@ impl Stall {
         self.ran += ran;
         for tally in [&mut self.resumed, &mut self.calm, &mut self.latest] {
             tally.add(turn.samples, ran);
+        }
+        self.may_be_none &=
+            self.resumed.fewest() <= USUAL.0 * self.resumed.at(self.pace) || self.ran < STEADY;
+        if self.may_be_none && self.ran >= HOLD {
+            return true;
         }
         if self.calm.samples > USUAL.0 * self.calm.at(self.calm_pace) {
             self.hurry(turn, first_sent, was_behind);
@@ -421,6 +430,9 @@ pub(super) struct Aftermath {
 impl Aftermath {
     /// Takes a stall that ends while the slowest drain would still be `behind`.
     pub(super) fn follow(&mut self, stall: &Stall, behind: Ms, usual_gap: Ms, now: Ms) {
+        if stall.may_be_none {
+            return;
+        }
         if behind == 0 && stall.was_silent() && usual_gap <= STEADY {
             self.drained_by = now + stall.ran / 8;
         }

@@ -481,3 +481,27 @@ fn windows_are_complete_after_a_silence_in_which_traffic_has_halved() {
     (router.sending, router.sampling, router.packets) = (true, true, 1);
     rig.run_to(40_000).assert_undisturbed(19..35);
 }
+
+/// The collector loses all from 11 s to 15 s. The agent has 200 samples a second until 12 s, and `then` so many.
+fn unheard(then: i64, stalls: bool) -> Rig {
+    let mut rig = Rig::with(Format::Sflow, |router| (router.period, router.most_at_once) = (10, 20));
+    rig.network(|sent| if (11_000..15_000).contains(&sent) { vec![] } else { vec![1] });
+    let router = rig.run_to(12_000).router();
+    (router.sending, router.per_second) = (!stalls, Some(then));
+    rig.run_to(15_000).exporters.handle_hole(crate::rig::instant(11_000)..crate::rig::instant(15_000));
+    rig.run_to(15_100).router().sending = true;
+    rig
+}
+
+#[test]
+fn a_stall_that_begins_while_the_collector_does_not_listen_blocks_nobody() {
+    unheard(200, true).run_to(25_000).assert_innocent();
+}
+
+#[test]
+fn traffic_that_falls_while_the_collector_does_not_listen_is_no_stall() {
+    let mut rig = unheard(50, false);
+    rig.run_to(17_000).router().per_second = Some(400);
+    let flood = rig.run_to(19_000).counted.iter().filter(|flow| flow.at > 17_000);
+    assert!(flood.into_iter().all(|flow| flow.is_evidence && flow.slack.cautious().ms() < 50));
+}
