@@ -3,6 +3,9 @@
 //! Its headers have no uptime. It may announce its boot time, which is good until its time of day steps. Failing that,
 //! the flows themselves bound it, since none arrives before it ends. They then keep their order and their distances, and
 //! all lie late by as long as the promptest has waited.
+//!
+//! Routers that cannot be told apart announce their boot times in turn. The latest holds. The others' flows then seem to end
+//! in the future, and get a scale of their own, while an earlier one would move flows back onto time that is filled.
 
 use crate::clock::{EXACT, Fence, STEADY};
 use crate::lags::LONGEST_LAG;
@@ -12,6 +15,8 @@ use crate::stream::WARM_UP;
 /// The estimate rises by a millisecond in this many, for the sake of drift, and makes up a small fall by one in the next.
 const CREEP: Ms = 4 * SECOND;
 const SLEW: Ms = SECOND / 2;
+/// A boot time holds against an earlier one for this long after it was last given.
+const HOLDS: Ms = 60 * SECOND;
 
 #[derive(Clone, Copy)]
 struct Estimate {
@@ -28,6 +33,8 @@ pub(crate) struct Boot {
     estimate: Option<Estimate>,
     /// The boot time that it announces, and whether a step has outdated that.
     announced: Option<(i64, bool)>,
+    /// For how long only an earlier one has been given, and when it last was itself.
+    overruled: (Ms, Ms),
     pub(crate) fence: Fence,
     /// The latest moment at which a record has been placed.
     pub(crate) filled: Ms,
@@ -38,12 +45,22 @@ fn ahead(one: u32, other: u32) -> Ms {
 }
 
 impl Boot {
-    pub(crate) const UNKNOWN: Self =
-        Self { estimate: None, announced: None, fence: Fence::NONE, filled: LONG_AGO };
+    pub(crate) const UNKNOWN: Self = Self {
+        estimate: None,
+        announced: None,
+        overruled: (0, LONG_AGO),
+        fence: Fence::NONE,
+        filled: LONG_AGO,
+    };
 
-    /// Whether a datagram's boot time is one to go by.
-    pub(crate) fn believes(&self, announced: Option<i64>) -> bool {
-        announced.is_some_and(|boot| self.announced != Some((boot, true)))
+    /// The boot time to go by, if any, for a datagram that has one.
+    #[inline]
+    pub(crate) fn believed(&self, stated: i64) -> Option<i64> {
+        match self.announced {
+            Some((known, true)) if known == stated => None,
+            Some((known, false)) if known - stated > SECOND && self.overruled.0 < HOLDS => Some(known),
+            _ => Some(stated),
+        }
     }
 
     /// Whether flows are being placed by the estimate.
@@ -51,8 +68,10 @@ impl Boot {
         self.estimate.is_some() && self.announced.is_none_or(|(_, is_outdated)| is_outdated)
     }
 
-    /// Takes a boot time that is believed, and the offset of the time of day.
-    pub(crate) fn observe_announced(&mut self, boot: i64, offset: Ms, now: Ms) {
+    /// Takes a datagram's boot time, and the offset of the time of day.
+    pub(crate) fn observe_announced(&mut self, stated: i64, offset: Ms, now: Ms) {
+        let Some(boot) = self.believed(stated) else { return };
+        self.overruled = if boot == stated { (0, now) } else { (now - self.overruled.1, self.overruled.1) };
         let zero = (boot + offset) as u32;
         let was_announced = self.announced.is_some_and(|(known, _)| known == boot);
         let known = self.estimate.filter(|_| was_announced);
@@ -61,7 +80,7 @@ impl Boot {
             ahead(zero, known.zero).abs() > if now - known.began < WARM_UP { SECOND } else { 2 * STEADY }
         };
         self.announced = Some((boot, known.is_some_and(has_stepped)));
-        if self.believes(Some(boot)) {
+        if self.announced == Some((boot, false)) {
             let began = known.map_or(now, |known| known.began);
             self.estimate = Some(Estimate { zero, excess: 0, began, moved_at: now, fitted_at: now });
         }

@@ -156,9 +156,12 @@ impl Track {
     }
 
     /// Orders the tracks that a datagram could belong to.
-    fn distance(&self, header: &Reading) -> (bool, i64) {
+    fn distance(&self, header: &Reading, arrived: Ms) -> (bool, bool, i64) {
+        // Routers that were started together have like numbers and boot times, but each uptime keeps its own distance.
+        let is_fine = [header, &self.newest].iter().all(|it| it.uptime_ms.is_some_and(|ms| ms % 1_000 != 0));
+        let is_off = is_fine && (later(header, &self.newest) - (arrived - self.heard)).abs() > SECOND / 2;
         let gap = ahead(header.sequence, self.next.unwrap_or(self.newest.sequence));
-        (!is_same_boot(header.boot, self.newest.boot), gap.abs())
+        (!is_same_boot(header.boot, self.newest.boot), is_off, gap.abs())
     }
 
     #[inline]
@@ -211,9 +214,9 @@ impl Senders {
         let fitting = tracks.iter_mut().filter(|track| {
             track.comes_from(source, header, arrived) && (by_source_alone || track.fits(header, arrived))
         });
-        if let Some(track) = fitting
-            .min_by_key(|track| if by_source_alone { (false, -track.began) } else { track.distance(header) })
-            && (by_source_alone || track.is_piece(header) || !track.twins.part_with(header))
+        if let Some(track) = fitting.min_by_key(|track| {
+            if by_source_alone { (false, false, -track.began) } else { track.distance(header, arrived) }
+        }) && (by_source_alone || track.is_piece(header) || !track.twins.part_with(header))
         {
             return Identity::Known(track.id);
         }
@@ -230,7 +233,7 @@ impl Senders {
         }
         let neighbours = || tracks.iter().filter(|track| track.id.source == source);
         let free = (0..MAX_SENDERS as u8).find(|sender| neighbours().all(|track| track.id.sender != *sender));
-        match (free, neighbours().min_by_key(|track| track.distance(header))) {
+        match (free, neighbours().min_by_key(|track| track.distance(header, arrived))) {
             (None, Some(nearest)) => Identity::Known(nearest.id),
             _ => Identity::New(StreamId { sender: free.unwrap_or(0), ..*stream }),
         }

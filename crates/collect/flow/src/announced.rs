@@ -25,9 +25,28 @@ pub(crate) struct Announced {
     timeouts_heard: Heard,
     #[serde(skip)]
     omissions: Omissions,
+    /// The last two times of day that its headers have had, the older first.
+    #[serde(skip)]
+    headers: [Option<i64>; 2],
 }
 
 impl Announced {
+    #[inline]
+    pub(crate) fn note_header(&mut self, unix_ms: Option<i64>) {
+        if self.headers[1] != unix_ms {
+            self.headers = [self.headers[1], unix_ms];
+        }
+    }
+
+    /// Takes a boot time that is about to be announced. If the exporter has booted since its last datagram, the processes and
+    /// cards that had rates before are gone.
+    pub(crate) fn note_boot(&mut self, boot: i64) {
+        let before = self.boot_unix_ms.zip(self.headers[0]);
+        if before.is_some_and(|(known, last)| known + 1_000 < boot && last <= boot) {
+            self.rates.forget_parts();
+        }
+    }
+
     /// Takes over what another session announced and this one has not. A boot time does not outlast a restart.
     pub(crate) fn inherit(&mut self, other: &Self) {
         self.rates.inherit(&other.rates);

@@ -75,7 +75,9 @@ impl OptionsLayout {
         let second = header.unix_ms.unwrap_or(0) / 1_000;
         let stated = Timeouts { active_s: seconds(self.active_timeout), idle_s: seconds(self.idle_timeout) };
         announced.note_timeouts(scope, stated, pass, second);
-        pass.update(&mut announced.boot_unix_ms, boot_unix_ms(self.boot_time, record));
+        let boot = boot_unix_ms(self.boot_time, record);
+        boot.filter(|_| pass == Pass::First).into_iter().for_each(|boot| announced.note_boot(boot));
+        pass.update(&mut announced.boot_unix_ms, boot);
 
         let old = announced.rates.get(sampler, scope);
         let new_rate = self.rate.is_some_and(|rate| {

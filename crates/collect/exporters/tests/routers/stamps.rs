@@ -176,3 +176,15 @@ fn times_that_count_back_from_a_right_clock_that_is_rounded_down_keep_their_seco
         assert!(sent == counting_back(true, skew - 1_000, 200, begins).1, "a slow clock sends the same");
     }
 }
+
+/// It stands for two routers behind one socket, which announce their boot times in turn.
+#[test]
+fn a_boot_time_that_moves_back_with_no_step_moves_no_flow_onto_filled_time() {
+    let mut rig = Rig::with(Format::Ipfix, |router| router.head.times = Some((22, 21, 4)));
+    for (until, earlier) in [(15_000, 0), (18_000, 8_000), (21_000, 0), (24_000, 8_000)] {
+        let router = rig.router();
+        router.head.boot = Some(START - router.uptime - earlier);
+        rig.run_to(until);
+    }
+    rig.assert_innocent();
+}

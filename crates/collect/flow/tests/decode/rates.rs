@@ -222,3 +222,20 @@ fn a_rival_rate_lowers_only_its_own_samplers_records() {
         }
     }
 }
+
+#[test]
+fn a_process_that_has_restarted_has_no_rival_in_its_former_self_but_one_beside_it_has() {
+    for (booted_ago, expected) in [(2, Some(2)), (8, None)] {
+        let mut link = Link::new(Ipfix);
+        let now = u64::from(crate::build::HEADER_SECONDS);
+        for (process, sent, booted, announced) in [(7, now - 5, now - 100, 10), (8, now, now - booted_ago, 2)]
+        {
+            let fields = [number(160, 8, booted * 1_000), number(34, 4, announced)];
+            let mut datagram =
+                Ipfix.datagram(link.domain, &[Ipfix.options(number(143, 4, process), &fields)]);
+            datagram[4..8].copy_from_slice(&(sent as u32).to_be_bytes());
+            link.send_raw(&datagram).unwrap();
+        }
+        assert_eq!(rate(&mut link, 256, &[]), expected);
+    }
+}
