@@ -4,7 +4,7 @@ use floodwall_flow::Format;
 
 use crate::agents::check_flood_after_flood;
 use crate::caches::{check_burst, check_cache_that_steps, check_steady_cache, check_steady_records};
-use crate::cancels::play_agent;
+use crate::cancels::{check_step_beside_a_fault, play_agent};
 use crate::mix::Dice;
 use crate::mixes::{
     check_disturbed_windows, check_lasting_when_disturbed, check_nine_tenths, check_one_second,
@@ -154,4 +154,29 @@ replay! {
     thin_turns_before_a_stall_are_no_trickle: check_disturbed_windows(600_001_056);
     a_lasting_flood_is_blocked_in_time_in_a_drain: check_lasting_when_disturbed(130_000_268, Sflow);
     a_lasting_flood_is_blocked_in_time_after_a_drain: check_lasting_when_disturbed(130_000_191, Sflow);
+}
+
+// Several faults at once, and short floods near one. `bounds.rs` plays the faults of these seeds singly.
+replay! {
+    known_issue_one_second_is_blocked_though_a_netflow_step_stretches_it: check_one_second(90_000_296) => "blocked at None";
+    known_issue_one_second_is_blocked_though_a_step_stretches_it: check_one_second(44_002_920, Ipfix) => "blocked at None";
+    known_issue_complete_windows_are_right_108001397: check_disturbed_windows(108_001_397, Ipfix) => "was placed at";
+    known_issue_complete_windows_are_right_108002226: check_disturbed_windows(108_002_226, Ipfix) => "was placed at";
+    known_issue_three_quarters_in_an_agents_stall_is_not_blocked: check_three_quarters(130_013_367) => "blocked at";
+    known_issue_three_quarters_in_an_agents_starvation_is_not_blocked: check_in_any_trouble(130_005_629) => "RandomBlocked";
+    three_quarters_in_an_agents_two_delays_is_not_blocked: check_in_any_trouble(130_013_425);
+    known_issue_prompt_sflow_leaves_windows_right_when_starved: check_in_any_trouble(130_001_091) => "(Window,";
+    known_issue_slow_turns_leave_windows_right_in_two_delays: check_in_any_trouble(130_011_290) => "(Window,";
+    known_issue_slow_turns_leave_windows_right_in_three_drains: check_in_any_trouble(130_015_906) => "(Window,";
+    three_quarters_in_an_agents_drain_is_not_blocked: check_in_any_trouble(130_017_492);
+    known_issue_complete_windows_are_right_7469: check_disturbed_windows(7_469) => "was placed at";
+    known_issue_complete_windows_are_right_6820: check_in_any_trouble(6_820) => "(Window,";
+    known_issue_prompt_sflow_leaves_windows_right_after_two_stalls: check_disturbed_windows(90_019_620) => "was placed at";
+    prompt_sflow_leaves_windows_right_in_a_thin_streams_delay: check_in_any_trouble(19_831);
+    known_issue_an_agents_flood_is_blocked_in_no_order: check_two_seconds(90_007_317) => "blocked at None";
+    an_agents_burst_is_blocked_in_a_slightly_slower_path: check_one_second(20_333, Sflow);
+    an_agents_flood_is_blocked_just_after_a_queue: check_two_seconds(130_006_357);
+    known_issue_an_agents_flood_is_blocked_in_delayed_turns: check_in_any_trouble(14_667) => "MissedAt20";
+    known_issue_three_quarters_is_not_blocked_behind_a_slow_timer_60000243: check_step_beside_a_fault(60_000_243) => "blocked at";
+    known_issue_three_quarters_is_not_blocked_behind_a_slow_timer_108002669: check_step_beside_a_fault(108_002_669) => "blocked at";
 }

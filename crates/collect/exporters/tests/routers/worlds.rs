@@ -337,3 +337,19 @@ fn table() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "(Window,")]
+fn known_issue_a_hidden_backlog_of_a_prompt_agent_is_in_no_complete_window() {
+    Trial::run(&mut Dice::new(52_000_690), Kind::Sflow, Trouble::Starve).verdict().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "MissedFrom100")]
+fn known_issue_two_seconds_near_an_agents_stall_are_blocked() {
+    for_each_seed(0..20, |dice| {
+        let wrongs = Trial::run(dice, Kind::Sflow, Trouble::Drain).wrongs;
+        let missed = wrongs.iter().find(|(wrong, _)| *wrong == Wrong::MissedFrom100);
+        missed.map_or(Ok(()), |it| Err(format!("{it:?}")))
+    });
+}
