@@ -39,7 +39,7 @@ It costs about 60 more clues a second for each busy stream, and up to 28 MiB in 
 
 ## What remains
 
-- Exports that share under an eighth of their records add up. The score needs some cost for each record, or chance would lift it in the end. Two packets of one sender that take two paths within a millisecond give the same records, and must both count, so this cannot be decided. `exports_that_share_a_few_records_add_up_to_at_most_an_eighth_too_much_unless_they_are_declared` holds the bound.
+- Exports that share under an eighth of their records add up, and [a later design](shared-records.md) keeps those records from blocks and complete windows.
 - Copies from two addresses that share no series, and repeat their own records as often as each other's, have what two routers in one reflection flood have. They may add up, though one such pair with 300 senders was not blocked.
 
 ## New seeds

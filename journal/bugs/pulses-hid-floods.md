@@ -1,11 +1,11 @@
-# Pulsing traffic hid an sFlow agent's next floods
+# A faultless agent's pulses hid floods
 
-**Found by** an independent, model-run test of fixes to detection. No release had it.
+**Found by** a model-run tester.
 
-**How it showed.** After 8 s of traffic in pulses, 9 of 24 short floods were missed behind faultless agents. After 30 s, lasting floods took up to 27 s.
+**How it showed.** With pulses of a second and counters in every gap, four of eight floods were missed and four took 5 to 7 s. Of a pulse wave behind an idle agent, only the first two pulses were blocked.
 
-**Cause.** The rule that added up an agent's short pauses took the pulses for a backlog, and the flood for its repayment.
+**Cause.** Each gap lengthened one stall, so every sample could be as old as the first gap.
 
-**Fix.** That rule [was undone](../hidden-backlogs.md#why-both-were-undone).
+**Fix.** [Pulses and steps](../pulses-and-steps.md) has the design and its cost.
 
-**Test.** `routers/pulses_hide_an_agents_next_flood`.
+**Test.** `crates/collect/exporters/tests/routers/pulses.rs`, and `pulses_hide_floods_despite_counters` and `pulse_wave_behind_an_idle_agent_passes` in `regressions/routers`.
