@@ -9,8 +9,10 @@
 | Turn offload off while such a match stands. | It changes the machine's settings and slows it in mid-flood, and a hypervisor can merge too. |
 | Start wide, and narrow on evidence. | It needs the same evidence, and drops the service for a second in the common case. |
 
-None was built. **The choice** is to start narrow, and count the longer packets that the match passes. IP's statistics count a train once as received, and each of its segments under its ECN bits, so their difference is exactly what was merged in this namespace. At the first reading with 16 packets, the match takes longer packets too if those can be half of its flood. The verdict stands until the matches change, or the usual traffic that outlives a flood would overturn it.
+None was built. **The choice** is to start narrow, and count the longer packets that the match passes. IP's statistics count a train once as received, and each of its segments under its ECN bits, so their difference is exactly what was merged in this namespace. At the first reading with 16 packets, the match takes longer packets too if those are four times its drops, and as many more segments were merged than in any second before the flood. Without that rise, an edge that carries the service and none of the flood would widen too. The verdict stands until the matches change, or the usual traffic that outlives a flood would overturn it.
+
+**A wrong first guess.** The first version widened once the longer packets were half of the drops, and tried every match that was new to its process. A tester's service of 400 packets a second was then dropped beside an unmerged flood of 700, and again after a restart once the flood was over (`edges/unmerged_flood_costs_its_service`). So only a flood that has just been proved has a trial, and a counter with no rule carries the verdict over a restart.
 
 The same count tells the account that the edge merges. Short segments are then taken to carry data, and the upper end of a counter allows for trains of them.
 
-**What it costs.** A flood that has ended before the first reading can leave its rule wide, on a machine that merges other traffic. There, a rule that drops usual TCP after a flood of short segments may be held until it is lifted to look, after 30 minutes. A flood of which under half is merged, or which begins to be merged later, still waits for the controllers' proof.
+**What it costs.** On a machine that merges much other traffic, a chance rise can widen a match, and a flood can hide in the noise. There too, a rule that drops usual TCP after a flood of short segments may be held until it is lifted to look, after 30 minutes. A flood with more than one single segment to four trains, or which begins to be merged later, still waits for the controllers' proof.

@@ -88,6 +88,9 @@ trait Edge {
         None
     }
 
+    /// Takes the targets whose next filters are for floods that have just been proved.
+    fn handle_proved(&mut self, _: Vec<IpNet>) {}
+
     /// Whether TCP segments were merged ahead of its counters, in the time before the last reading.
     fn merges(&self) -> bool {
         false
@@ -191,6 +194,8 @@ pub(crate) struct Keeper {
     early_drops: Vec<Counted>,
     /// The targets on which the edge may not have followed yet.
     changed: BTreeSet<IpNet>,
+    /// Those that have had new floods since the last round.
+    proved: Vec<IpNet>,
     /// The last order, less its changes.
     order: Option<Order>,
     /// This process has begun to set the edge.
@@ -251,6 +256,7 @@ impl Keeper {
             arrivals,
             early_drops,
             changed,
+            proved: Vec::new(),
             order: None,
             has_applied: false,
             has_news: false,
@@ -349,6 +355,7 @@ impl Keeper {
         self.take_orders();
         self.has_news = false;
         let Some(order) = self.order.clone() else { return Ok(()) };
+        edge.handle_proved(std::mem::take(&mut self.proved));
         edge.compile(&self.filters, Terms::of(&order));
         self.has_applied |= order.authority > Authority::Saved || edge.is_empty() || edge.seems_to_agree();
         if self.has_applied {
@@ -496,6 +503,8 @@ impl Keeper {
                 seniority::begin(Arc::make_mut(filter), [], UNCOMMITTED + self.arrivals, true);
             }
         }
+        let is_real = self.settings.device().is_some();
+        self.proved.extend(order.urgent.drain(..).filter(|_| is_real).map(|(target, _)| target));
         (self.order, self.has_news) = (Some(order), true);
     }
 

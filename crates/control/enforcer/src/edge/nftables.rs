@@ -30,7 +30,7 @@ use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::batches::{Step, nft, send};
-use self::chains::{Chain, Level, chain_name, scope_of, target_of, trial_of};
+use self::chains::{Chain, Level, chain_name, scope_of, target_of, trial_of, widened_mark};
 use self::jumps::{Jumps, ListedMap};
 use self::source::Source;
 use self::trains::{Merges, Trials};
@@ -50,6 +50,8 @@ pub(super) struct Nftables {
     /// The filters that are widened to take merged segments.
     forms: Filters,
     trials: Trials,
+    /// The targets whose floods have been proved since the last compiling.
+    proved: BTreeSet<IpNet>,
     merges: Merges,
     table: Known,
     has_written: bool,
@@ -104,7 +106,8 @@ impl Edge for Nftables {
 
     fn compile(&mut self, filters: &Filters, terms: Terms<'_>) {
         let (mut old, sources) = (std::mem::take(&mut self.wanted), std::mem::take(&mut self.sources));
-        self.trials.follow(filters);
+        let was_widened = |target| self.table.counters.contains_key(&widened_mark(target));
+        self.trials.follow(filters, &std::mem::take(&mut self.proved), was_widened);
         self.forms =
             filters.iter().filter_map(|(target, it)| Some((*target, self.trials.form(it)?))).collect();
         let chains = filters.iter().map(|(&target, filter)| {
@@ -113,10 +116,11 @@ impl Edge for Nftables {
             let narrower = filters.range(target..).skip(1).map(|(inner, _)| *inner);
             let cells =
                 narrower.take_while(|inner| target.contains(inner)).chain(terms.guard.rows_inside(target));
-            let source = &*self
-                .sources
-                .entry(target)
-                .or_insert(Source { on_trial, ..Source::of(filter, cells, terms.trusted) });
+            let source = &*self.sources.entry(target).or_insert(Source {
+                on_trial,
+                is_widened: self.forms.contains_key(&target),
+                ..Source::of(filter, cells, terms.trusted)
+            });
             let name = chain_name(target);
             let chain = old.remove(&name).filter(|_| sources.get(&target) == Some(source));
             (name, chain.unwrap_or_else(|| Chain::filter(target, source)))
@@ -126,6 +130,10 @@ impl Edge for Nftables {
 
     fn form<'a>(&'a self, filter: &'a Arc<Filter>) -> &'a Arc<Filter> {
         self.forms.get(&filter.target).unwrap_or(filter)
+    }
+
+    fn handle_proved(&mut self, targets: Vec<IpNet>) {
+        self.proved.extend(targets);
     }
 
     fn merges(&self) -> bool {

@@ -39,6 +39,18 @@ pub(super) fn common(next_hop: IpAddr, communities: &[Community]) -> Vec<Vec<u8>
     .collect()
 }
 
+pub(super) fn count_communities(attributes: &[Vec<u8>]) -> usize {
+    let count = |attribute: &Vec<u8>| {
+        let value = attribute.len().saturating_sub(if attribute[0] & LONG == 0 { 3 } else { 4 });
+        match attribute[1] {
+            COMMUNITIES => value / 4,
+            LARGE_COMMUNITIES => value / 12,
+            _ => 0,
+        }
+    };
+    attributes.iter().map(count).sum()
+}
+
 /// Whether two routes differ in nothing but their communities.
 pub(super) fn are_alike(one: &[Vec<u8>], other: &[Vec<u8>]) -> bool {
     let matters = |it: &&Vec<u8>| !matches!(it.get(1), Some(&COMMUNITIES | &LARGE_COMMUNITIES));

@@ -7,12 +7,13 @@
 
 use std::collections::BTreeMap;
 
-use floodwall_model::{Action, ClassSet, Match, Protocol, Selector, TcpFlags};
+use floodwall_model::{Action, ClassSet, Filter, Match, Protocol, Selector, TcpFlags};
 use floodwall_policy::remainder;
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 use itertools::Itertools;
 
 use super::nlri::MOST_PORTS;
+use super::tags;
 
 /// A match, or one action for all six protocols.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -24,6 +25,8 @@ pub(super) struct Part {
     pub(super) redirects: bool,
     /// It comes ahead of all that is more lenient. It is an operator's rate limit, or a diverted flood's own match.
     pub(super) stays_ahead: bool,
+    /// Its order has communities, so it needs a route of its own.
+    pub(super) is_tagged: bool,
 }
 
 /// What a route does. The stricter is the less.
@@ -76,7 +79,7 @@ impl Untrusted {
 
 impl Part {
     pub(super) fn of(Match { selector, action }: Match) -> Self {
-        Self { selector: Some(selector), action, redirects: false, stays_ahead: false }
+        Self { selector: Some(selector), action, redirects: false, stays_ahead: false, is_tagged: false }
     }
 
     pub(super) fn all_of(matches: impl Iterator<Item = Match>) -> Vec<Self> {
@@ -86,7 +89,21 @@ impl Part {
         let is_for_all = |action: &Action| whole(*action).iter().all(|it| parts.contains(it));
         if let Some(action) = parts.iter().map(|it| it.action).find(is_for_all) {
             parts.retain(|it| it.action != action);
-            parts.insert(0, Self { selector: None, action, redirects: false, stays_ahead: false });
+            parts.insert(
+                0,
+                Self { selector: None, action, redirects: false, stays_ahead: false, is_tagged: false },
+            );
+        }
+        parts
+    }
+
+    /// The same for some of a filter's matches, of which those with communities are kept apart.
+    pub(super) fn all_in(filter: &Filter, matches: impl Iterator<Item = Match>) -> Vec<Self> {
+        let (all, tags) = (Vec::from_iter(matches), tags::of_orders(filter));
+        let mut parts = Self::all_of(all.iter().copied());
+        for it in all.into_iter().filter(|it| tags.iter().any(|tag| tag.selector == Some(it.selector))) {
+            parts.retain(|part| *part != Self::of(it));
+            parts.push(Self { is_tagged: true, ..Self::of(it) });
         }
         parts
     }
@@ -170,7 +187,7 @@ pub(super) fn at_most(most: usize, own: &[Part], wider: &[Part]) -> Option<Vec<F
     let (mut flows, mut ports) = (Vec::new(), BTreeMap::<Verb, Vec<_>>::new());
     for (selector, (part, yields)) in routes {
         let verb = part.verb();
-        match selector.filter(|it| is_port(it) && !yields) {
+        match selector.filter(|it| is_port(it) && !yields && !part.is_tagged) {
             Some(port) => ports.entry(verb).or_default().push(port),
             None => flows.push(flow(verb, selector.into_iter().collect_vec())),
         }

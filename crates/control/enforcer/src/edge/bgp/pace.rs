@@ -26,8 +26,8 @@ const SLOW: u32 = 250;
 pub(super) const ALLOWANCE: usize = 200;
 /// Routes that GoBGP rejects are sent again and again, and must not put cuts off for ever.
 const LONGEST_QUEUE: Duration = Duration::from_secs(60);
-/// The longest queue to which new communities may add.
-const RETAGGED_WITHIN: Duration = Duration::from_millis(500);
+/// The longest queue to which new communities or trusted sources may add.
+const SPARE_WITHIN: Duration = Duration::from_millis(500);
 
 pub(super) struct Pace {
     per_update: Duration,
@@ -57,6 +57,12 @@ impl Pace {
         self.undone.contains(key)
     }
 
+    /// How many updates that no filter has asked for the routers have time for.
+    pub(super) fn spare_updates(&self) -> usize {
+        let free = SPARE_WITHIN.saturating_sub(self.idle_at - Instant::now());
+        free.as_micros().div_ceil(self.per_update.as_micros()) as usize
+    }
+
     /// Leaves routes as they are `held` if they lack only communities, and the routers have no time for that. Those that are
     /// `is_pressing` get theirs first.
     pub(super) fn put_off_communities(
@@ -72,9 +78,7 @@ impl Pace {
             Some((held.get(key).filter(is_retagged)?, new))
         }));
         stale.sort_by_cached_key(|(_, new)| !is_pressing(new));
-        let free = RETAGGED_WITHIN.saturating_sub(self.idle_at - Instant::now());
-        let due = free.as_micros().div_ceil(self.per_update.as_micros()) as usize;
-        stale.into_iter().skip(due).for_each(|(old, new)| new.clone_from(old));
+        stale.into_iter().skip(self.spare_updates()).for_each(|(old, new)| new.clone_from(old));
     }
 
     /// The routes to hold after this round. In `plain` every drop is whole, and `before` is the last round's answer.

@@ -185,8 +185,9 @@ pub(super) fn fit(
 fn claims(filters: &Filters, terms: Terms<'_>, flowspec: &Flowspec) -> Vec<Claim> {
     let mut claims = Vec::new();
     for filter in filters.values() {
-        let parts =
-            |matches: Vec<Match>| Part::all_of(possible(matches.into_iter(), filter.target, terms.trusted));
+        let parts = |matches: Vec<Match>| {
+            Part::all_in(filter, possible(matches.into_iter(), filter.target, terms.trusted))
+        };
         let filtering = policy::filtering(filter, filter.coarse_matches());
         let (filtering, seniority) =
             (filtering.map(|(pieces, it)| (pieces, parts(it))).collect_vec(), &filter.seniority);
@@ -197,6 +198,7 @@ fn claims(filters: &Filters, terms: Terms<'_>, flowspec: &Flowspec) -> Vec<Claim
             action: strictest.unwrap_or_default(),
             redirects: true,
             stays_ahead: false,
+            is_tagged: false,
         };
         let filtering = filtering
             .iter()
@@ -390,7 +392,7 @@ impl Table<'_> {
     /// Has some matches stand in for a filter's claims, if what is `left` allows it.
     fn refine(&mut self, filter: &Filter, matches: impl Iterator<Item = Match>, left: &mut Leftover) -> bool {
         let target = filter.target;
-        self.refined.insert(target, Part::all_of(possible(matches, target, self.terms.trusted)));
+        self.refined.insert(target, Part::all_in(filter, possible(matches, target, self.terms.trusted)));
         let inside = self.lenient.range(target..).take_while(|inner| target.contains(*inner));
         let touched = remainder(target, &filter.except).into_iter().chain(inside.copied()).sorted().dedup();
         let places: Vec<_> =
@@ -513,7 +515,13 @@ impl Table<'_> {
     fn flows(&self, piece: IpNet, redirecting: bool) -> Option<Vec<Flow>> {
         // One route stands for all of its claims, so it always has a place.
         if redirecting && self.escapes_a_blackhole(piece) {
-            let all = Part { selector: None, action: Action::Drop, redirects: false, stays_ahead: false };
+            let all = Part {
+                selector: None,
+                action: Action::Drop,
+                redirects: false,
+                stays_ahead: false,
+                is_tagged: false,
+            };
             return Some(flows(&[all], &[]));
         }
         let around = piece.supernet().filter(|_| self.at(piece).any(|claim| claim.part.is_lenient()));

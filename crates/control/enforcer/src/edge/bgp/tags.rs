@@ -14,7 +14,10 @@ use crate::wanted::Filters;
 
 pub(super) type Tags = BTreeSet<Community>;
 
-fn of_orders(filter: &Filter) -> &[Tag] {
+/// A route with more may not fit in one of BGP's messages, and GoBGP would then not send it.
+pub(super) const MOST: usize = 280;
+
+pub(super) fn of_orders(filter: &Filter) -> &[Tag] {
     filter.manual.as_ref().map_or(&[], |it| &it.tags)
 }
 
@@ -65,5 +68,5 @@ impl<'a> Ordered<'a> {
 
 /// The edge's own come first, in their order.
 pub(super) fn beside(edges: &[Community], tags: &Tags) -> Vec<Community> {
-    edges.iter().chain(tags.iter().filter(|it| !edges.contains(it))).copied().collect()
+    edges.iter().chain(tags.iter().filter(|it| !edges.contains(it))).take(MOST).copied().collect()
 }

@@ -22,6 +22,8 @@ pub(super) struct Source {
     pub(super) cells: Vec<IpNet>,
     /// What is only counted, if the filter passes it. See [`trains`](super::trains).
     pub(super) on_trial: Vec<Selector>,
+    /// A trial has widened it.
+    pub(super) is_widened: bool,
 }
 
 /// A term's matches. An order that is about to run out comes after those that stay and has a counter of its own, so that counts
@@ -51,7 +53,7 @@ impl Source {
             (prefixes, Matches::apart(filter, matches.partition(|it| staying.contains(it))))
         });
         let (_, main) = terms.next().expect("every filter has a first term");
-        Self { main, except: filter.except.clone(), reach: terms.next(), cells, on_trial: Vec::new() }
+        Self { main, except: filter.except.clone(), reach: terms.next(), cells, ..Self::default() }
     }
 }
 

@@ -267,3 +267,25 @@ async fn new_communities_go_out_at_the_stated_pace_and_a_block_does_not_wait_for
     assert_eq!(run.round().len(), 1);
     assert!(run.rest(7).await == 125 && run.is_settled());
 }
+
+#[tokio::test(start_paused = true)]
+async fn changes_of_the_trusted_sources_go_out_at_the_stated_pace_and_a_block_does_not_wait_for_them() {
+    for floods in [40, 1000] {
+        let mut run = Run::new(3000);
+        run.bench.settings.routes_per_second = 250.try_into().ok();
+        run.speaker = Speaker::new(run.bench.settings.clone());
+        (0..floods).for_each(|number| _ = run.bench.put(filter(host(number), &[Class::Udp])));
+        run.rest(40).await;
+        for (added, trusted) in [vec![net("192.0.2.77/32")], Vec::new()].into_iter().enumerate() {
+            run.bench.trusted = trusted;
+            assert!(run.round().len() < 200);
+            run.bench.put(filter(host(floods + added), &[Class::Udp]));
+            let sent = run.round();
+            assert!(
+                sent.len() < 40
+                    && sent.iter().flat_map(|it| &it.1).any(|it| it.destination == host(floods + added))
+            );
+            assert!(run.rest(90).await < 2 * ALLOWANCE && run.is_settled());
+        }
+    }
+}
