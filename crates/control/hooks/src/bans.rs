@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use floodwall_model::Selector;
+use floodwall_model::{Action, ManualMatch, Selector};
 use floodwall_rules::{Event, Ledger, Rule};
 use ipnet::IpNet;
 
@@ -74,10 +74,13 @@ impl Bans {
     }
 
     /// A ban would hide a flood as well as any edge's filter, so it is lifted with that. It cannot spare part of a prefix, and
-    /// would undo an operator's order for only part of a protocol, or for a diversion.
+    /// would undo an operator's order for only part of a protocol, for a rate limit, or for a diversion.
     pub(crate) fn bans(&self, rule: &Rule) -> bool {
-        let is_whole = || !Selector::whole_classes(rule.filter.matches().map(|it| it.selector)).is_empty();
-        (!rule.filter.classes.is_empty() || is_whole())
+        let is_whole = |it: &ManualMatch| {
+            it.selector == Selector::whole(it.selector.protocol)
+                && it.action.is_none_or(|it| it == Action::Drop)
+        };
+        (!rule.filter.classes.is_empty() || rule.filter.ordered().iter().any(is_whole))
             && self.takes(rule.target())
             && !rule.is_alert()
             && !rule.is_lifted()

@@ -579,3 +579,14 @@ fn an_end_that_is_held_back_is_told_with_the_date_of_its_commit() {
     let json = crate::notice::Notice::of(&events[0], |_| serde_json::Value::Null).json();
     assert!(json.contains(&format!(r#""event":"rule.end","at":{}"#, committed_at.0)), "{json}");
 }
+
+#[test]
+fn an_order_for_a_signature_or_a_rate_limit_bans_nothing() {
+    let (mut rig, limit) = (Rig::new(true), Some(Action::RateLimit { bps: 1_000_000 }));
+    for (target, classes, action) in
+        [(HOST, floodwall_model::Class::Ntp.into(), None), (SUBNET, ClassSet::ALL, limit)]
+    {
+        rig.apply(Command::Block(Block::new(target.parse().unwrap(), classes, action, "operator")));
+    }
+    rig.expect(&[]);
+}

@@ -26,6 +26,8 @@ pub(crate) const BATCH: usize = 512;
 /// What is kept from one batch to the next.
 #[derive(Default)]
 struct Way {
+    /// A slow server gets each batch in parts, of its size halved so many times.
+    halvings: u32,
     /// The server's address that took the last batch, or else the one after those that have failed.
     first: Option<SocketAddr>,
     datagrams: Datagrams,
@@ -71,8 +73,20 @@ impl Syslog {
         if lines.is_empty() {
             return Ok(());
         }
-        let sent = self.send_by(&mut *self.way.lock().await, &lines).await;
-        sent.map_err(|error| Failure::Undelivered(error.to_string()))
+        let (mut way, mut left) = (self.way.lock().await, &lines[..]);
+        while !left.is_empty() {
+            let (most, began) = (BATCH >> way.halvings, Instant::now());
+            let (part, rest) = left.split_at(most.min(left.len()));
+            let sent = self.send_by(&mut way, part).await;
+            if began.elapsed() > self.settings.timeout / 2 {
+                way.halvings = BATCH.ilog2() - part.len().ilog2().saturating_sub(2);
+            } else if sent.is_ok() && part.len() == most && began.elapsed() < self.settings.timeout / 8 {
+                way.halvings = way.halvings.saturating_sub(1);
+            }
+            sent.map_err(|error| Failure::Undelivered(error.to_string()))?;
+            left = rest;
+        }
+        Ok(())
     }
 
     /// The server's name is looked up for each batch, and its addresses are tried in turn.
