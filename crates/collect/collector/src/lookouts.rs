@@ -41,7 +41,9 @@ impl LookoutLanes {
                     let limit = customers.row(customers.owner(source)?).limits.outbound();
                     limit.map(|_| Sample { dst: source, ..*sample })
                 }
-                Lookout::Unlisted => customers.owner(sample.dst).is_none().then_some(*sample),
+                Lookout::Unlisted => (source != floodwall_flow::Record::UNROUTED
+                    && customers.owner(sample.dst).is_none())
+                .then_some(*sample),
             });
             for (nth, sample) in watched.enumerate() {
                 if nth == 0 {

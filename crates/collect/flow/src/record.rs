@@ -58,6 +58,15 @@ impl Default for Record {
 }
 
 impl Record {
+    /// Both addresses of a sampled frame that is not of routed IP, such as a pseudowire's. It is in no routable network.
+    pub const UNROUTED: IpAddr = IpAddr::V6(std::net::Ipv6Addr::new(0, 0, 0, 0, 0, 0, 0, 0xffff));
+
+    /// Otherwise it counts only towards its link.
+    #[inline]
+    pub fn is_routed(&self) -> bool {
+        self.dst != Self::UNROUTED || self.src != Self::UNROUTED
+    }
+
     pub(crate) const EMPTY: Self = Self {
         src: IpAddr::V4(Ipv4Addr::UNSPECIFIED),
         dst: IpAddr::V4(Ipv4Addr::UNSPECIFIED),

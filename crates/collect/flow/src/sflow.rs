@@ -46,6 +46,10 @@ fn agent(cursor: &mut Cursor) -> Option<Option<IpAddr>> {
     }
 }
 
+/// A frame that is not of routed IP counts towards its link, if its length can be true.
+const SHORTEST_FRAME: u64 = 20;
+const LONGEST_FRAME: u64 = 65_535;
+
 pub(crate) fn decode(payload: &[u8], out: &mut Datagram) {
     let mut cursor = Cursor(payload);
     let samples = agent(&mut cursor).and_then(|_| cursor.take(12)).and_then(|_| cursor.u32());
@@ -63,7 +67,7 @@ pub(crate) fn decode(payload: &[u8], out: &mut Datagram) {
         let record = out.records.push_mut(SAMPLE);
         let read = flow_sample(body, kind == EXPANDED_FLOW_SAMPLE, &mut out.sample_sources, record);
         if let Err(reason) = read.unwrap_or(Err(Skip::Malformed)) {
-            out.records.pop();
+            out.records.pop_if(|it| reason != Skip::NotIp || it.is_routed());
             out.skips.add(reason, 1);
         }
     }
@@ -134,7 +138,7 @@ fn flow_sample(
         return Some(Ok(()));
     }
     let read = sampled_packet(cursor, record);
-    source.has_record = read == Some(Ok(()));
+    source.has_record = read == Some(Ok(())) || (read == Some(Err(Skip::NotIp)) && !record.is_routed());
     read
 }
 
@@ -201,7 +205,24 @@ fn sampled_packet(mut cursor: Cursor, record: &mut Record) -> Option<Result<(), 
             let is_suspect = bytes + sampled::LINK_BYTES < reading.bytes;
             *record = Record { bytes: if is_suspect { reading.bytes } else { bytes }, is_suspect, ..reading };
         }
-        (Err(reason), None) => return Some(Err(reason)),
+        (Err(reason), None) => {
+            if let (Skip::NotIp, Some(bytes @ SHORTEST_FRAME..=LONGEST_FRAME)) = (reason, frame_len) {
+                let Record { direction, sampling_rate, input, output, .. } = *record;
+                let (src, dst) = (Record::UNROUTED, Record::UNROUTED);
+                *record = Record {
+                    src,
+                    dst,
+                    protocol: u8::MAX,
+                    bytes,
+                    direction,
+                    sampling_rate,
+                    input,
+                    output,
+                    ..SAMPLE
+                };
+            }
+            return Some(Err(reason));
+        }
     }
     Some(Ok(()))
 }

@@ -169,6 +169,7 @@ impl Warnings {
         let shared = self.alerts.get_mut(self.ids.get(&warning.concern)?)?;
         let alert = Arc::make_mut(shared);
         let is_first_description = alert.description.is_none() && description.is_some();
+        alert.filter.target = target;
         alert.peak = alert.peak.larger(warning.traffic);
         alert.description = description.map(Arc::new).or(alert.description.take());
         let since = alert.warning.as_ref().map_or(warning.since, |it| it.since);

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use floodwall_model::Epoch;
 use floodwall_rules::{Concern, EndedBy, Finding, Rule, WarningNews, Warnings};
+use ipnet::IpNet;
 
 const CALM_MINUTES: u32 = 5;
 
@@ -45,15 +46,15 @@ impl Episodes {
         unusual.map(|it| (it.customer.clone(), it.warning.since.epoch()..Epoch::MAX)).collect()
     }
 
-    /// What the ledger lacks. `is_watched` says whether the plan still has a concern watched for a customer of that name.
+    /// What the ledger lacks. `target` gives a concern's row, if the plan still has it watched for a customer of that name.
     pub(crate) fn news(
         &self,
-        is_watched: impl Fn(&Concern, &str) -> bool,
+        target: impl Fn(&Concern, &str) -> Option<IpNet>,
         warnings: &Warnings,
     ) -> Vec<WarningNews> {
         let ends = of_minutes(warnings).filter_map(|(concern, alert)| {
             let is_calm = self.0.get(concern).is_some_and(|(_, calm)| *calm >= CALM_MINUTES);
-            let by = if is_watched(concern, &alert.customer) {
+            let by = if target(concern, &alert.customer).is_some() {
                 is_calm.then_some(EndedBy::Calm)?
             } else {
                 EndedBy::Unwatched
@@ -62,13 +63,14 @@ impl Episodes {
         });
         let mut raised = 0;
         let found = self.0.iter().filter_map(|(concern, (finding, calm))| {
-            let finding =
-                finding.as_ref().filter(|it| *calm < CALM_MINUTES && is_watched(concern, &it.customer))?;
+            let finding = finding.as_ref().filter(|_| *calm < CALM_MINUTES)?;
+            let target = target(concern, &finding.customer)?;
             let told = warnings.of(concern).and_then(|it| it.warning.as_ref());
             // One that has no room would be put in the log again in every round.
             let is_due = told.map_or(raised < warnings.room_for(concern), |it| it.at < finding.warning.at);
             raised += usize::from(is_due && told.is_none());
-            is_due.then(|| WarningNews::Found(finding.clone().into()))
+            let has_moved = warnings.of(concern).is_some_and(|it| it.target() != target);
+            (is_due || has_moved).then(|| WarningNews::Found(Finding { target, ..finding.clone() }.into()))
         });
         // An alert for a row's former owner must end before its next owner's can begin.
         ends.chain(found).collect()

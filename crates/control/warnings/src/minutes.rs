@@ -39,6 +39,7 @@ impl<H: History> History for WithOwn<'_, H> {
 impl Judge {
     pub(crate) fn set_plan(&mut self, plan: &Plan, tenure: impl Fn(&str) -> Tenure) {
         self.unusual = Unusual::new(plan);
+        self.near_limits.set_plan(plan);
         self.needs_peaks =
             plan.customers.rows().entries().any(|row| row.cells().limits.warn().warn_at.is_some());
         if self.unusual.is_empty() {
@@ -68,18 +69,20 @@ impl Judge {
         warnings: &Warnings,
     ) {
         let mut findings = self.unusual.findings(minute, &self.baselines);
-        findings.extend(self.near_limits.findings(minute.start, peaks, plan));
+        findings.extend(self.near_limits.findings(minute, peaks, plan));
         let is_restless = |it: &Concern| matches!(it, Concern::NearLimit(row) if self.near_limits.has_passed(*row, minute.start));
         self.episodes.handle_minute((findings, minute.is_complete), is_restless, warnings);
     }
 
     pub(crate) fn news(&self, plan: &Plan, warnings: &Warnings) -> Vec<WarningNews> {
-        let is_watched = |concern: &Concern, customer: &str| match concern {
-            Concern::NearLimit(prefix) => (plan.customers.row_around(*prefix)).is_some_and(|row| {
-                row.prefix == *prefix && row.customer == customer && row.limits.warn().warn_at.is_some()
-            }),
-            _ => self.unusual.watches(customer),
+        let target = |concern: &Concern, customer: &str| match concern {
+            Concern::NearLimit(prefix) => (plan.customers.row_around(*prefix))
+                .filter(|row| {
+                    row.prefix == *prefix && row.customer == customer && row.limits.warn().warn_at.is_some()
+                })
+                .map(|row| row.prefix),
+            _ => self.unusual.row_of(customer),
         };
-        self.episodes.news(is_watched, warnings)
+        self.episodes.news(target, warnings)
     }
 }

@@ -39,6 +39,10 @@ impl Unusual {
         self.0.is_empty()
     }
 
+    pub(crate) fn row_of(&self, customer: &str) -> Option<IpNet> {
+        Some(self.0.get(customer)?.row)
+    }
+
     pub(crate) fn watches(&self, customer: &str) -> bool {
         self.0.contains_key(customer)
     }

@@ -6,7 +6,7 @@ use crate::build::*;
 
 fn sampled(protocol: u32, frame: &[u8]) -> Result<Record, Skip> {
     let datagram = decode(&sflow(&[flow_sample([1, 1, 2], &[sampled_header(protocol, frame)])])).unwrap();
-    datagram.records.first().copied().ok_or_else(|| skips(&datagram)[0].0)
+    datagram.records.first().copied().filter(Record::is_routed).ok_or_else(|| skips(&datagram)[0].0)
 }
 
 fn transport(packet: &[u8]) -> (u8, u16, u8, bool) {
@@ -31,6 +31,14 @@ fn the_packet_is_found_under_tags_labels_and_pppoe() {
         let record = sampled(protocol, &frame).unwrap();
         assert_eq!((record.dst, record.dst_port, record.tcp_flags), (ip("10.0.0.1"), 80, 2));
     }
+}
+
+#[test]
+fn a_frame_that_is_not_routed_is_kept_for_its_link() {
+    let frame = ethernet(&[0x8847, 2, 0x0140, 0, 0], &ethernet(&[0x0800], &ipv4(6, 0, &tcp_syn())));
+    let datagram = decode(&sflow(&[flow_sample([1, 1, 2], &[sampled_header(1, &frame)])])).unwrap();
+    let [Record { dst, bytes, input, .. }] = datagram.records[..] else { panic!("not one record") };
+    assert_eq!((dst, bytes, input), (Record::UNROUTED, 1518, 1));
 }
 
 #[test]

@@ -84,7 +84,10 @@ fn unknown_and_broken_samples_cost_no_other() {
     let arp = flow_sample([1, 1, 2], &[sampled_header(1, &ethernet(&[0x0806], &[0; 28]))]);
     let samples = [tagged(2, &[0; 12]), tagged(1, &[0; 8]), arp, good, words(&[1, 4000])];
     let datagram = decode(&sflow(&samples)).unwrap();
-    assert_eq!(packets(&datagram), [1]);
+    assert_eq!(
+        Vec::from_iter(datagram.records.iter().map(|it| (it.is_routed(), it.packets))),
+        [(false, 1), (true, 1)]
+    );
     assert_eq!(skips(&datagram), [(Skip::Malformed, 2), (Skip::NotIp, 1), (Skip::NotAFlowSample, 1)]);
 }
 

@@ -270,3 +270,33 @@ fn more_rows_near_a_limit_than_have_room_keep_out_no_unusual_customer_and_are_li
     assert_eq!(all[0].concern, Concern::Unusual("50009".into()));
     assert!(all[1..].is_sorted_by_key(|it| std::cmp::Reverse(it.measured)));
 }
+
+#[test]
+fn a_total_of_several_rows_has_one_warning_even_if_its_first_row_is_idle() {
+    let mut plan = World::new(3, 0, |_, _| 0.0).plan;
+    let rows = plan.customers.rows().iter().cloned().map(|mut row| {
+        row.limits.change_extras(|it| it.total = Some(Limit { pps: 200_000, bps: u64::MAX }));
+        Row { customer: "acme".into(), ..row }
+    });
+    plan.customers = Vec::from_iter(rows).into();
+    let second = Volume { packets: 80_000, bytes: 0 };
+    let peak = |row: &Row| Peak {
+        customer: "acme".into(),
+        row: row.prefix,
+        host: second,
+        subnet: second,
+        prefix: second,
+    };
+    let peaks = Peaks { rows: plan.customers.rows().iter().skip(1).map(peak).collect(), ..Peaks::default() };
+    let mut near = crate::near_limit::NearLimits::default();
+    near.set_plan(&plan);
+    let found = [0, 60, 120, 180, 240].map(|start| {
+        let customers = vec![("acme".into(), second.times(120.0))];
+        near.findings(
+            &CustomersMinute { start, is_complete: true, has_traffic: true, customers },
+            &peaks,
+            &plan,
+        )
+    });
+    assert_eq!(Vec::from_iter(found.iter().flatten().map(|it| &*it.warning.name)), ["customer_pps"]);
+}

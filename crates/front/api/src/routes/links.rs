@@ -13,7 +13,7 @@ use floodwall_sketch::{By, Question, Scope};
 use floodwall_warnings::relief;
 use floodwall_wire::draw::Draw;
 use floodwall_wire::query::Status;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -169,25 +169,18 @@ pub(super) async fn relieve(
             "an order for a link drops what it matches, so it takes no rate limit".into(),
         ));
     }
-    // The rows are changes of their own, with keys by their places. So the first one's says whether the order has been made.
-    let key_at = |place: usize| actor.key.map(|key| xxh3_64_with_seed(&place.to_le_bytes(), key));
+    // Each row is a change of its own. One is made after all the others, under the request's own key, which so says that all is made.
     api.controller.read(|_, _| ()).await?;
-    let is_repeat = !dry_run && key_at(0).is_some_and(|key| api.controller.has_answered(key));
+    let is_repeat = !dry_run && actor.key.is_some_and(|key| api.controller.has_answered(key));
     let mut relief = choose(&api, &link, &measures, is_repeat).await?;
     if dry_run || is_repeat {
         return Ok(Json(relief));
     }
     let comment = if comment.is_empty() { format!("for the link {}", relief.link.label) } else { comment };
-    let order = async |(place, row): (usize, &mut Relieved)| {
+    let order = async |row: &mut Relieved, key: Option<u64>| {
         let (lasts_seconds, target) = (expires_in_s.map(NonZeroU32::get), row.target);
         let (measures, by, comment) = (for_row(&measures, target).collect(), by.clone(), comment.clone());
-        let deed = rules::deed(
-            &Actor { key: key_at(place), ..actor.clone() },
-            "block",
-            String::new(),
-            &by,
-            &comment,
-        );
+        let deed = rules::deed(&Actor { key, ..actor.clone() }, "block", String::new(), &by, &comment);
         let communities = Default::default();
         let block = Block { target, measures, lasts_seconds, revision: None, by, comment, communities };
         match rules::command(&api, deed, Command::Block(block)).await {
@@ -195,16 +188,19 @@ pub(super) async fn relieve(
             Ok(_) => {
                 row.error = Some("another try of this request has taken another row in its place".into())
             }
-            Err(error @ Error::Unavailable(_)) if place == 0 => return Err(error),
+            Err(error @ Error::Unavailable(_)) => return Err(error),
             Err(error) => row.error = Some(error.to_string()),
         }
         Ok(())
     };
-    let mut orders = Vec::from_iter(relief.rows.iter_mut().enumerate().map(order)).into_iter();
-    if let Some(first) = orders.next() {
-        first.await?;
+    if let Some((last, others)) = relief.rows.split_last_mut() {
+        let key_of = |row: IpNet| actor.key.map(|key| xxh3_64_with_seed(row.to_string().as_bytes(), key));
+        let orders = Vec::from_iter(
+            others.iter_mut().map(|row| (key_of(row.target), row)).map(|(key, row)| order(row, key)),
+        );
+        stream::iter(orders).buffer_unordered(ORDERED_AT_ONCE).try_collect::<()>().await?;
+        order(last, actor.key).await?;
     }
-    stream::iter(orders).buffer_unordered(ORDERED_AT_ONCE).count().await;
     let failed = relief.rows.iter().filter(|it| it.rule.is_none()).map(|it| bits_on_link(it.traffic));
     relief.load_after =
         relief.load.min(relief.load_after + failed.sum::<u64>() as f64 / relief.link.speed_bps as f64);

@@ -87,6 +87,7 @@ impl<W: Write> Printer<W> {
         for (reason, count) in skips.iter() {
             self.note(Some(source.ip()), describe(reason).to_owned(), count.into());
         }
+        self.datagram.records.retain(|record| record.is_routed());
         let reversed = self.datagram.records.extract_if(.., |record| record.is_reverse).count();
         let what = "the reverse halves of two-way flows, which a collector does count";
         self.note(Some(source.ip()), what.into(), reversed as u64);
