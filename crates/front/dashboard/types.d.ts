@@ -89,13 +89,21 @@ type Relief = {
 };
 type WarningAlert = Rule & {
   kind: string;
-  warning: { link: string | null; name: string; unit: string; measured: number; reference: number };
+  warning: {
+    link: string | null;
+    name: string;
+    at: number;
+    unit: string;
+    measured: number;
+    reference: number;
+  };
 };
 type Rule = {
   id: string;
   target: string;
   customer: string;
   incident: string | null;
+  only_ordered?: string[];
   mitigation: "filter" | "divert" | "blackhole";
   protocols: string[];
   signatures: string[];
@@ -343,6 +351,7 @@ type Pulse = {
   nodes_ready: number;
   exporters: number;
   exporters_live: number;
+  plan: number | null;
   alert_only: boolean;
   tally: Tally | null;
   problems: Problem[];

@@ -142,6 +142,10 @@ impl Edge {
         self.lacks == Lacks::All || (held < version && now.ms_since(since) > STALL_MS)
     }
 
+    pub(crate) fn is_failing(&self) -> bool {
+        self.lacks == Lacks::All && self.trouble.is_some()
+    }
+
     pub(crate) fn is_reachable(&self, now: Instant) -> bool {
         self.heard.is_some_and(|heard| now - heard < REACH)
     }

@@ -133,6 +133,13 @@ impl Decider {
         unreachable.map(|(name, edge)| (name.clone(), edge.version())).collect()
     }
 
+    /// The same for those in reach that cannot set their edges. Routers can keep their routes meanwhile.
+    pub fn failing_edges(&self, context: Context<'_>) -> Vec<(NodeName, Option<u64>)> {
+        let failing =
+            self.edges.by_name.iter().filter(|(_, it)| it.is_reachable(context.instant) && it.is_failing());
+        failing.map(|(name, edge)| (name.clone(), edge.version())).collect()
+    }
+
     /// What edges in reach drop of an address's traffic by a part of a rule's filter, while they lack the whole.
     pub fn dropped_in_part(&self, target: IpNet, address: IpAddr, context: Context<'_>) -> ClassSet {
         let in_reach = self.edges.by_name.values().filter(|edge| edge.is_reachable(context.instant));

@@ -76,7 +76,8 @@ test("a full link has an alert that names its customers, and an order relieves i
 
   const page = await signedIn();
   await follow(page, "ams-1 <exchange>");
-  await seeFigure(page, "Bits", "4.60 Gbit/s");
+  await seeFigure(page, "Bits", "4.78 Gbit/s");
+  await see(page, "when it was full");
   const outcome = page.locator("dialog :is(button:text-is('Close'), .bad:not(:empty))");
   // A try comes to nothing if the machine stalls just then.
   await eventually("the order is made", async () => {

@@ -35,6 +35,7 @@ test("alert only, learn, preview and go live end with the busy cache open and a 
   await see(page, "0 added, 0 removed, 2 changed", "dialog");
   await agree(page, "Apply");
   await see(page, "Applied as plan 3");
+  await see(page, "The plan has changed since this was worked out.");
 
   await page.getByRole("link", { name: "Plan", exact: true }).click();
   await press(page, "Go live…");
@@ -64,6 +65,8 @@ test("a customer is added, and an edit is refused only if the same customer has 
   await page.getByLabel("host_bps").fill("5G");
   await agree(page, "Save");
   await see(page, "5G", "table");
+  await cluster.output("customer", "set", "<b>New & Co", "203.0.113.0/24", "host_bps=4G");
+  await see(page, "4G", "table");
 
   await press(page, "Change…");
   await cluster.output("customer", "set", "idle", "198.18.1.0/24", "host_bps=9G");

@@ -23,6 +23,11 @@ export function rate(volume, unit, seconds = 1) {
   return si(volume && (volume[unit] * UNITS[unit].scale) / seconds, UNITS[unit].symbol);
 }
 
+/** What some traffic takes of a link's speed, with its frames' overhead. @template {Volume} T @param {T} volume @returns {T} */
+export function onLink(volume) {
+  return { ...volume, bytes: Math.max(volume.bytes + 20 * volume.packets, 84 * volume.packets) };
+}
+
 /**
  * Marks a figure that may be too low or too high. With both doubts, it is only a rough one.
  * @param {string} figure @param {boolean} mayBeLow @param {boolean} [mayBeHigh]

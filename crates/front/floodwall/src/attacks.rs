@@ -10,7 +10,7 @@ use floodwall_model::{Epoch, NodeName, Time};
 use ipnet::IpNet;
 
 use crate::client::{Client, Cluster, Route};
-use crate::output::{self, Table, print, section};
+use crate::output::{self, Exit, Table, print, section};
 use crate::rules;
 use crate::units::{self, bounded, moment};
 
@@ -69,7 +69,11 @@ enum Action {
 pub(crate) fn run(args: Args) -> Result<()> {
     let (client, json) = (args.cluster.connect()?, args.cluster.json);
     match args.action {
-        None => print(json, search(&client, &args.search)?, list),
+        None => {
+            let found = search(&client, &args.search)?;
+            check_customer(&client, args.search.customer.as_ref().filter(|_| found.attacks.is_empty()))?;
+            print(json, found, list)
+        }
         Some(Action::Show { attack }) => {
             print(json, client.get(Route::new("attacks").item(&id_of(&client, attack, args.search)?))?, show)
         }
@@ -79,6 +83,15 @@ pub(crate) fn run(args: Args) -> Result<()> {
             crate::report::save(&report, &output.unwrap_or_else(|| format!("attack-{id}.html").into()))
         }
     }
+}
+
+/// A misspelt name must not read as a quiet month.
+pub(crate) fn check_customer(client: &Client, name: Option<&String>) -> Result<()> {
+    let Some(name) = name else { return Ok(()) };
+    let Prefixes { rows, .. } =
+        client.get(Route::new("customers").with("customer", name).with("limit", 1))?;
+    ensure!(!rows.is_empty(), Exit::NotFound(format!("no customer is named {name:?}")));
+    Ok(())
 }
 
 fn search(client: &Client, search: &Search) -> Result<Attacks> {

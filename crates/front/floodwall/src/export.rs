@@ -90,6 +90,10 @@ pub(crate) fn run(args: Args) -> Result<()> {
             output::or_dash(network)
         );
         note.iter().for_each(|note| eprintln!("{note}"));
+        crate::attacks::check_customer(
+            &client,
+            args.filters.customer.as_ref().filter(|_| summary.is_none()),
+        )?;
         let usage = summary.ok_or_else(none_saved)?;
         return if args.json { output::json(&usage) } else { output::line(in_words(&usage)) };
     }

@@ -53,9 +53,17 @@ pub(crate) fn run(Args { cluster, from, to, customer, limit, action }: Args) -> 
     let (client, route) = (cluster.connect()?, Route::new("incidents"));
     match action {
         None => {
-            let route =
-                route.with("limit", limit).maybe("from", from).maybe("to", to).maybe("customer", customer);
-            print(cluster.json, client.get(route)?, list)
+            let route = route
+                .with("limit", limit)
+                .maybe("from", from)
+                .maybe("to", to)
+                .maybe("customer", customer.as_ref());
+            let found: Incidents = client.get(route)?;
+            crate::attacks::check_customer(
+                &client,
+                customer.as_ref().filter(|_| found.incidents.is_empty()),
+            )?;
+            print(cluster.json, found, list)
         }
         Some(Action::Show { incident }) => print(cluster.json, client.get(route.item(&incident))?, |it| {
             report::show(Sheet::of_incident(&it))

@@ -107,6 +107,11 @@ pub(crate) fn replace(Replace { dir, old, new }: Replace) -> Result<()> {
     let (before, _turn) = Config::load_to_change(&dir)?;
     reload::check_based(&before)?;
     let after = before.replace_host(&old, &with_site(&before, &new))?;
+    for (was, is) in before.nodes().zip(after.nodes()).filter_map(|(was, is)| was.flows().zip(is.flows())) {
+        if was != is {
+            output::line(format!("Point the routers that export to {was} at {is}."))?;
+        }
+    }
     finish(
         &after,
         "Apply the change with `floodwall reload`, which revokes the old keys, then enable the new machine's units floodwall@NODE.",

@@ -120,8 +120,18 @@ fn route_of(client: &Client, id_or_target: &str) -> Result<Route> {
         ensure!(could_be_id, Exit::NotFound(format!("there is no rule {id_or_target}")));
         return Ok(Route::new("rules").item(id_or_target));
     };
-    match client.get::<Rules>(Route::new("rules"))?.rules.iter().find(|rule| rule.target == target) {
-        Some(rule) => Ok(Route::new("rules").item(&rule.id)),
+    let Rules { rules, .. } = client.get(Route::new("rules"))?;
+    match rules
+        .iter()
+        .filter(|rule| rule.target.contains(&target))
+        .max_by_key(|rule| rule.target.prefix_len())
+    {
+        Some(rule) if rule.target == target => Ok(Route::new("rules").item(&rule.id)),
+        Some(Rule { id, target: wider, .. }) => {
+            bail!(Exit::NotFound(format!(
+                "no rule has the target {target}, but it lies inside rule {id} on {wider}"
+            )))
+        }
         None => bail!(Exit::NotFound(format!("no rule has the target {target}"))),
     }
 }
@@ -238,6 +248,9 @@ fn story(story: Story) -> Result<()> {
     }
     story.totals.iter().try_for_each(|totals| output::line(units::in_words(totals)))?;
     spares(&rule.except)?;
+    for row in &rule.only_ordered {
+        output::line(format!("In {row}, only the orders that drop or limit by themselves apply."))?;
+    }
     section(
         &["TOP SOURCE", "PEAK"],
         rule.top_sources.iter().map(|it| vec![it.key.clone(), units::traffic(it.volume())]),

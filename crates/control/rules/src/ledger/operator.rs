@@ -53,8 +53,11 @@ impl Ledger {
         }
         let mut is_in_vain = true;
         for new in new {
-            let mut binding =
+            // An order with an action of its own also reaches the customer's rows that the others spare.
+            let reaches = new.chosen_match().is_some_and(|it| permit.reach(vec![it]).is_some());
+            let binding =
                 orders.iter().filter(|old| !(may_divert && old.measure.would_redirect(new.measure)));
+            let mut binding = binding.filter(|old| !reaches || old.chosen_match().is_some());
             is_in_vain &= binding.any(|old| old.holds(&new, by_row) && !new.holds(old, by_row));
             if orders.iter().all(|old| !old.always_holds(&new) || new.always_holds(old)) {
                 orders.retain(|old| !new.always_holds(old));

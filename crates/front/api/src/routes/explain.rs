@@ -115,7 +115,8 @@ pub(super) async fn explain(
         let each = holding.clone().map(|view| decider.dropped_in_part(view.rule.target(), address, context));
         each.fold(ClassSet::NONE, |all, more| all | more)
     });
-    let mut rules: Vec<_> = holding.map(|view| moment.rule(view, &api.attacks)).collect();
+    let mut rules: Vec<_> =
+        holding.map(|view| as_at(address, moment.rule(view, &api.attacks), &view.rule.filter)).collect();
     let around = std::iter::successors(Some(IpNet::from(address)), IpNet::supernet).take_while(is_own);
     let (alerts, lingering) = api.controller.peek(|ledger| {
         let ended = ledger.history().find(|rule| !rule.is_alert() && takes(rule));
@@ -256,6 +257,20 @@ async fn doubt(api: &Api, view: &Result<View, Error>) -> Option<String> {
         _ if age > 2 * SETTLING_SECONDS => Some(format!("the newest count is {age} s old")),
         Status::Complete => None,
         Status::Open | Status::Partial => Some("some routers have yet to export the last few seconds".into()),
+    }
+}
+
+/// A rule with just the matches that act at an address, which may lie in a row that only some of its orders reach.
+fn as_at(address: IpAddr, rule: Rule, filter: &floodwall_model::Filter) -> Rule {
+    let Some(reach) = filter.reach().filter(|it| it.prefixes.iter().any(|row| row.contains(&address))) else {
+        return rule;
+    };
+    let matches = reach.matches.iter().copied().map(Into::into).collect();
+    Rule {
+        matches,
+        matches_text: floodwall_config::words::matches(&reach.matches),
+        mitigation: Mitigation::Filter,
+        ..rule
     }
 }
 

@@ -31,19 +31,29 @@ fn level(rule: &floodwall_rules::Rule) -> Level {
     if rule.is_for_total() { Level::Customer } else { own }
 }
 
+/// Routers keep their routes for this long after their sessions end.
+const KEPT_BY_ROUTERS_MS: i64 = 120_000;
+
 /// What one controller knew of the edges at one moment.
 #[derive(Clone, Debug)]
 pub(crate) struct Moment {
     now: Time,
     /// Each with the version of the rule set that it last reported.
     unreachable: Vec<(NodeName, Option<u64>)>,
+    /// The same for those in reach that cannot set their edges.
+    failing: Vec<(NodeName, Option<u64>)>,
     suppressions: HashMap<IpNet, Time>,
 }
 
 impl Moment {
     pub(crate) fn new(decider: &Decider, context: Context<'_>) -> Self {
         let suppressions = context.ledger.suppressions(context.now).collect();
-        Self { now: context.now, unreachable: decider.unreachable_edges(context), suppressions }
+        Self {
+            now: context.now,
+            unreachable: decider.unreachable_edges(context),
+            failing: decider.failing_edges(context),
+            suppressions,
+        }
     }
 
     /// Forgets a withdrawn rule's suppression if it has been lifted or replaced.
@@ -124,13 +134,25 @@ impl Moment {
         reasons
     }
 
-    /// Names the unreachable edges that may hold a rule's filter, and so would not hear of its end.
+    /// Names the unreachable and failing edges that may hold a rule's filter, and so would not hear of its end.
     pub(crate) fn lingering(&self, rule: &floodwall_rules::Rule) -> Option<String> {
         let versions = rule.first_version..rule.ending.as_ref().map_or(u64::MAX, |ending| ending.version);
         let holding =
             self.unreachable.iter().filter(|(_, version)| version.is_none_or(|at| versions.contains(&at)));
-        let holding: Vec<_> = holding.map(|(name, _)| name).collect();
-        (!holding.is_empty())
-            .then(|| format!("{} cannot be reached, and may go on dropping it", some_of(&holding)))
+        // With no session, GoBGP takes a rule's end and no router hears of it.
+        let failing =
+            self.failing.iter().filter(|(_, version)| version.is_none_or(|at| at >= rule.first_version));
+        let is_recent = rule.ending.as_ref().is_none_or(|it| self.now.ms_since(it.at) < KEPT_BY_ROUTERS_MS);
+        let failing =
+            failing.filter(|(_, version)| is_recent || version.is_some_and(|at| versions.contains(&at)));
+        let doubts =
+            [(Vec::from_iter(holding), "cannot be reached"), (failing.collect(), "is failing")].into_iter();
+        let said = doubts.filter(|(edges, _)| !edges.is_empty()).map(|(edges, why)| {
+            format!(
+                "{} {why}, and may go on dropping it",
+                some_of(&Vec::from_iter(edges.iter().map(|it| &it.0)))
+            )
+        });
+        said.reduce(|first, second| format!("{first}; {second}"))
     }
 }

@@ -73,6 +73,10 @@ pub struct Rule {
     /// The ranges inside the target that it spares.
     #[schema(value_type = Vec<String>)]
     pub except: Vec<IpNet>,
+    /// The rows inside the target that only the orders with an action of their own apply to.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub only_ordered: Vec<IpNet>,
     /// Set if no match drops: the least that each edge lets through of any.
     pub rate_limit_bps: Option<u64>,
     pub state: Stage,
@@ -296,6 +300,7 @@ impl Rule {
             protocols: rule.filter.stopped().protocols().collect(),
             signatures: rule.filter.stopped().signatures().collect(),
             except: floodwall_rules::policy::untouched(&rule.filter),
+            only_ordered: rule.filter.reach().map(|it| it.prefixes.clone()).unwrap_or_default(),
             matches_text: words::matches(&matches),
             matches: matches.into_iter().map(JsonMatch::from).collect(),
             collateral: collateral

@@ -163,9 +163,10 @@ async function review(rule, askAgain, isWanted) {
 
 /** @param {NonNullable<Review["hits"]>} hits */
 function hitShares({ now, flood, usual, margin, doubt }) {
+  const isKnown = margin === null || margin < 1;
   /** @param {number | null} share @param {string} otherwise */
   const show = (share, otherwise) =>
-    share === null ? otherwise : [`${(100 * share).toFixed(1)}% `, bar(share)];
+    share === null ? otherwise : !isKnown ? "not known" : [`${(100 * share).toFixed(1)}% `, bar(share)];
   return [
     h("p", null, "By the samples that the routers export, it would hit this much:"),
     facts([
@@ -173,7 +174,9 @@ function hitShares({ now, flood, usual, margin, doubt }) {
       ["Of the usual traffic", show(usual, "not known")],
       ["Of all traffic now", show(now, doubt ? "not known" : "there is none")],
     ]),
-    margin !== null && h("p", null, `Each share is good to within ${Math.ceil(100 * margin)} points.`),
+    margin !== null &&
+      isKnown &&
+      h("p", null, `Each share is good to within ${Math.ceil(100 * margin)} points.`),
     doubt && h("p.warn", null, `Note that ${doubt}.`),
   ];
 }

@@ -2,7 +2,7 @@
 
 import { Answer, Refusal, call } from "../api.js";
 import { h } from "../dom.js";
-import { percent, rate, si, target, whole } from "../format.js";
+import { onLink, percent, rate, si, target, time, whole } from "../format.js";
 import { link } from "../route.js";
 import { confirm, reasonField } from "./actions.js";
 import { empty, facts, mainPanel, table } from "./parts.js";
@@ -15,11 +15,16 @@ export function linkPanel(scope) {
   const portrait = new Answer(() => call("GET", "describe", { link: scope.link }), 5000);
   /** @type {Answer<{ role: string }>} */
   const me = new Answer(() => call("GET", "whoami"), 60_000);
-  return () => {
+  /** @type {WarningAlert | undefined} */
+  let alert;
+  /** @type {Answer<Makeup | undefined>} */
+  const story = new Answer(async () => alert && call("GET", `rules/${alert.id}`), 2000);
+  return (/** @type {WarningAlert | undefined} */ warning) => {
+    alert = warning;
     const [{ declared }, share] = [scope, scope.links.value?.link_alert];
     if (!declared)
       return mainPanel("Link", null, empty(scope.links.value ? "It is no link." : scope.links.error));
-    const customers = portrait.value?.customers ?? [];
+    const full = alert && story.value;
     return mainPanel(
       "Link",
       !!share &&
@@ -29,19 +34,23 @@ export function linkPanel(scope) {
         ["Speed", si(declared.speed_bps, "bit/s")],
         ["Alert", share ? `above ${percent(share)}` : "none, since link_alert is not set"],
       ]),
-      customers.length > 0
-        ? table(customers, [
-            [
-              "Busiest customers now",
-              ({ key }) => h("a", { href: link("", { customer: key }) }, key),
-              "fill",
-            ],
-            ["Packets", (part) => `≈ ${rate(part, "packets")}`, "num"],
-            ["Bits", (part) => `≈ ${rate(part, "bytes")}`, "num"],
-          ])
-        : empty(portrait.error),
+      full?.described && busiest(full, `Busiest customers at ${time(full.described.at)}, when it was full`),
+      busiest(portrait.value, "Busiest customers now") || empty(portrait.error),
     );
   };
+}
+
+/** @param {Makeup | undefined} makeup @param {string} heading */
+function busiest(makeup, heading) {
+  const customers = makeup?.customers ?? [];
+  return (
+    customers.length > 0 &&
+    table(customers, [
+      [heading, ({ key }) => h("a", { href: link("", { customer: key }) }, key), "fill"],
+      ["Packets", (part) => `≈ ${rate(part, "packets")}`, "num"],
+      ["Bits", (part) => `≈ ${rate(onLink(part), "bytes")}`, "num"],
+    ])
+  );
 }
 
 /** @param {Link} declared */
@@ -95,17 +104,22 @@ function askToOrder(order, { link: { label }, load, load_after, rows }) {
       table(rows, [
         ["Row", (row) => target(row.target)],
         ["Customer", (row) => row.customer, "fill"],
-        ["Matched", (row) => `≈ ${rate(row.traffic, "bytes")}`, "num"],
+        ["Matched", (row) => `≈ ${rate(onLink(row.traffic), "bytes")}`, "num"],
       ]),
     ),
     h("p.muted", null, "The rows are picked again when you confirm, so those of like size may differ."),
   ];
-  confirm(`Drop this on ${whole(rows.length)} rows?`, "Drop", content, async () => {
-    /** @type {Relief} */
-    const done = await call("POST", "links/rules", {}, order);
-    const failed = done.rows.filter((row) => row.error);
-    if (failed.length > 0)
-      throw new Refusal(422, `${whole(failed.length)} rows may have no rule: ${failed[0].error}`);
-    location.hash = link("attacks", { show: "manual" });
-  });
+  confirm(
+    `Drop this on ${rows.length === 1 ? "one row" : `${whole(rows.length)} rows`}?`,
+    "Drop",
+    content,
+    async () => {
+      /** @type {Relief} */
+      const done = await call("POST", "links/rules", {}, order);
+      const failed = done.rows.filter((row) => row.error);
+      if (failed.length > 0)
+        throw new Refusal(422, `${whole(failed.length)} of the rows may have no rule: ${failed[0].error}`);
+      location.hash = link("attacks", { show: "manual" });
+    },
+  );
 }

@@ -2,7 +2,7 @@
 
 import { Answer, call } from "../api.js";
 import { h } from "../dom.js";
-import { duration, percent, si } from "../format.js";
+import { duration, percent, si, time } from "../format.js";
 import { live } from "../live.js";
 import { link } from "../route.js";
 import { chip, empty, table } from "./parts.js";
@@ -42,6 +42,7 @@ export function warningsTable(alerts) {
       ["Warning", (alert) => chip("warn", KINDS[alert.kind], alert.reason)],
       ["On", subject, "wrap"],
       ["Last measured", size, "num"],
+      ["At", (alert) => time(alert.warning.at), "num"],
       ["For", (alert) => duration(live.now() - alert.detected_at), "num"],
     ],
     (alert) => alert.id,

@@ -141,7 +141,8 @@ function curve(rule, record) {
   ];
   return {
     span: { from: steps[0]?.epoch ?? 0, step: record?.step ?? 1, points },
-    layers: layers.slice(0, rule.origin === "alert" ? 1 : 2),
+    // The first is painted over the other, which shows through it.
+    layers: layers.slice(0, rule.origin === "alert" ? 1 : 2).reverse(),
     limit: rule.live?.load_limit ?? rule.crossed,
     overlaid: true,
   };
@@ -261,6 +262,7 @@ function rulePanel(rule) {
     ["Collateral", collateral(rule)],
     ["By hand", rule.orders.length > 0 && rule.orders.map(order)],
     ["Spares", rule.except.map(target).join(", ")],
+    ["Only its orders apply in", rule.only_ordered?.map(target).join(", ")],
     ["Origin", ORIGINS[rule.origin]],
     ["Reason", rule.reason],
     ["Crossed", rule.crossed && `the ${rule.crossed_limit} limit of ${limit(rule.crossed)}`],

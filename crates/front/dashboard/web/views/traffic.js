@@ -2,7 +2,19 @@
 
 import { Answer, call } from "../api.js";
 import { h } from "../dom.js";
-import { UNKNOWN, bounded, duration, limit, percent, period, rate, si, target, whole } from "../format.js";
+import {
+  UNKNOWN,
+  bounded,
+  duration,
+  limit,
+  onLink,
+  percent,
+  period,
+  rate,
+  si,
+  target,
+  whole,
+} from "../format.js";
 import { live } from "../live.js";
 import { changed, link } from "../route.js";
 import { Scope } from "../scope.js";
@@ -104,7 +116,10 @@ export function trafficView(query) {
     figures.draw(headline(source, moment));
     notice.draw(note ?? (source.isLive ? live.uncounted : undefined) ?? nestedNote(scope));
     charts.draw(
-      { ...picture, limit: source.isOfScope() && !protocol ? scope.limit : null },
+      {
+        ...(scope.link ? framed(picture) : picture),
+        limit: source.isOfScope() && !protocol ? scope.limit : null,
+      },
       legend,
       source.remark(),
     );
@@ -118,7 +133,7 @@ export function trafficView(query) {
     side.draw(
       alerts.length > 0 && h("section.panel", null, h(".body", null, warningsTable(alerts))),
       !["protocol", "interface"].includes(by) && protocolsPanel(source, moment, protocol),
-      drawLink?.() ?? attacksPanel(scope),
+      drawLink?.(alerts[0]) ?? attacksPanel(scope),
     );
   }
 
@@ -137,6 +152,17 @@ export function trafficView(query) {
     query: { ...scope.query, by, protocol, order: "packets" },
     draw,
     close: charts.close,
+  };
+}
+
+/** A link's chart is held against its speed. @param {import("../ui/chart.js").Picture} picture */
+function framed({ span, layers, percentile, ...rest }) {
+  const points = span.points.map((it) => it && { ...it, count: it.count && onLink(it.count) });
+  return {
+    ...rest,
+    span: { ...span, points },
+    layers: layers.map((it) => ({ ...it, volumes: it.volumes.map((volume) => volume && onLink(volume)) })),
+    percentile: percentile && onLink(percentile),
   };
 }
 
@@ -222,7 +248,8 @@ function mayBeLow(source, { point }) {
 /** @param {Source} source @param {Moment} moment */
 function headline(source, moment) {
   const [{ point, step, surge }, history] = [moment, source.history()];
-  const count = surge ?? point?.count;
+  const exported = surge ?? point?.count;
+  const count = exported && source.scope.link ? onLink(exported) : exported;
   const shown = (/** @type {Unit} */ unit) =>
     bounded(rate(count, unit, step), !!surge || mayBeLow(source, moment), point?.exact === false);
   const [epoch, status] = [
@@ -234,8 +261,15 @@ function headline(source, moment) {
     `${period(epoch, step)}, ${status}${source.isLive ? `, ${ago(epoch + step)}` : ""}`;
   return [
     figure("Packets", shown("packets"), when),
-    figure("Bits", shown("bytes"), count && `from ${si(count.records / step)} records a second`),
-    source.isLive ? presentFigures() : usageFigures(source.isOfScope() ? history?.summary : null),
+    figure(
+      "Bits",
+      shown("bytes"),
+      count &&
+        `${source.scope.link ? "with framing, " : ""}from ${si(count.records / step)} records a second`,
+    ),
+    source.isLive
+      ? presentFigures()
+      : usageFigures(source.isOfScope() ? history?.summary : null, !!source.scope.link),
   ];
 }
 
@@ -250,14 +284,14 @@ function surgeMark({ epoch }) {
   return epoch !== undefined && [" ", chip("warn", `risen ${ago(epoch + 1)}`, title)];
 }
 
-/** @param {Usage | null | undefined} usage */
-function usageFigures(usage) {
+/** @param {Usage | null | undefined} usage @param {boolean} isOfLink */
+function usageFigures(usage, isOfLink) {
   const [isLow, isHigh] = [!!usage?.partial_minutes, !usage?.exact];
   /** @param {string} label @param {Volume | undefined} volume */
   const both = (label, volume) =>
     figure(
       label,
-      bounded(rate(volume, "bytes"), isLow, isHigh),
+      bounded(rate(volume && isOfLink ? onLink(volume) : volume, "bytes"), isLow, isHigh),
       volume && bounded(rate(volume, "packets"), isLow, isHigh),
     );
   const saved = usage && `${whole(usage.saved_minutes)} of ${whole(usage.minutes)} minutes saved`;
@@ -328,7 +362,7 @@ function rowsPanel(source, by, moment, palette) {
     [
       [NOUNS[by], name, "wrap"],
       source.isLive && ["Last two minutes", ({ key }) => sparkline(trend(span, key), palette.color(key))],
-      ...rateColumns(source, moment),
+      ...rateColumns(source, moment, by === "interface" || !!source.scope.link),
       [
         "Mean size",
         (row) => (row.packets ? `${whole(Math.round(row.bytes / row.packets))} B` : UNKNOWN),
@@ -395,17 +429,17 @@ function share({ packets, exact, epoch }, total, isTotalExact) {
 }
 
 /** @param {Source} source @param {Moment} moment @returns {import("../ui/parts.js").Column<Row>[]} */
-function rateColumns(source, moment) {
+function rateColumns(source, moment, isOfLinks = false) {
   /** @param {Unit} unit @returns {(row: Row) => string} */
   const cell = (unit) => (row) =>
     bounded(
-      rate(row, unit, moment.step),
+      rate(isOfLinks ? onLink(row) : row, unit, moment.step),
       row.epoch !== undefined || mayBeLow(source, moment),
       row.exact === false,
     );
   return [
     ["Packets", cell("packets"), "num"],
-    ["Bits", cell("bytes"), "num"],
+    [isOfLinks ? "Bits, with framing" : "Bits", cell("bytes"), "num"],
   ];
 }
 
@@ -492,7 +526,7 @@ function ownerPanel(scope, explanation) {
     ["Divert", owner.divert && from(owner.divert_above)],
     ["Blackhole", owner.blackhole && from(owner.blackhole_above)],
   ]);
-  return panel("Limits", `${owner.prefix} · shard ${owner.shard}`, content);
+  return panel("Limits", live.customer ? owner.prefix : `${owner.prefix} · shard ${owner.shard}`, content);
 }
 
 /** @param {Scope} scope */

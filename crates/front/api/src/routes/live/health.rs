@@ -51,6 +51,8 @@ pub(super) struct Pulse {
     nodes_ready: usize,
     exporters: usize,
     exporters_live: usize,
+    /// The version of the newest plan, by which a page knows that what it shows of one is out of date.
+    plan: Option<u64>,
     /// The plan in force blocks no flood.
     alert_only: bool,
     /// Null while the rules cannot be read.
@@ -77,6 +79,7 @@ pub(super) async fn pulse(api: &Api, customer: Option<&Tenant>) -> Pulse {
     }
     Pulse {
         problems,
+        plan: api.controller.plans().map(|plans| plans.newest().version),
         alert_only: api.plan().is_ok_and(|plan| plan.policy.alert_only),
         controllers: controllers.map(|node| (node.name.clone(), node.http.clone())).collect(),
         nodes: status.nodes.len(),

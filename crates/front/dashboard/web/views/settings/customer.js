@@ -138,6 +138,7 @@ export const customerTab = ({ name }) => {
   if (name) customer.run(load);
   const open = () => location.assign(link("settings", { tab: "customer", name: entered("name").trim() }));
   return (isAdmin) => {
+    if (name && customer.isOutdated) customer.run(load, customer.value);
     const now = customer.value;
     const finder = h("input", {
       name: "name",

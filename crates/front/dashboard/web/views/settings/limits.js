@@ -15,6 +15,7 @@ import {
   download,
   entered,
   moment,
+  outdated,
   removalFields,
   splitBase,
   textOf,
@@ -166,7 +167,8 @@ export const limitsTab = () => {
           null,
           when(proposal, () => null),
         ),
-      files && panel("With blocking on", null, when(preview, previewed)),
+      files &&
+        panel("With blocking on", null, outdated(preview, "Preview it again."), when(preview, previewed)),
       files?.proposals && learned(files),
     ];
   };

@@ -3,6 +3,7 @@
 import { Refusal, describe, send } from "../../api.js";
 import { h } from "../../dom.js";
 import { day, time, whole } from "../../format.js";
+import { live } from "../../live.js";
 import { chip, cutShort, empty, table } from "../../ui/parts.js";
 
 /**
@@ -27,16 +28,25 @@ export class Job {
   error = "";
   isRunning = false;
   #latest = 0;
+  /** The newest plan when the work began. @type {number | null | undefined} */
+  #plan;
 
-  /** @param {() => Promise<T>} work */
-  async run(work) {
+  /** Whether the plan has changed since its outcome was worked out. */
+  get isOutdated() {
+    this.#plan ??= live.pulse?.plan;
+    return !this.isRunning && (live.pulse?.plan ?? 0) > (this.#plan ?? Infinity);
+  }
+
+  /** @param {() => Promise<T>} work @param {T} [meanwhile] what to show until it is done */
+  async run(work, meanwhile) {
     const mine = ++this.#latest;
+    this.#plan = live.pulse?.plan;
     /** @param {T | undefined} value @param {string} error @param {boolean} isRunning */
     const show = (value, error, isRunning) => {
       if (mine === this.#latest) Object.assign(this, { value, error, isRunning });
       dispatchEvent(new Event("news"));
     };
-    show(undefined, "", true);
+    show(meanwhile, "", true);
     await work().then(
       (value) => show(value, "", false),
       (error) => show(undefined, describe(error), false),
@@ -49,6 +59,13 @@ export function when(answer, draw) {
   const { value } = answer;
   if (value !== undefined) return draw(value);
   return answer.error ? h("p.empty.bad", { role: "alert" }, answer.error) : empty("Loading…");
+}
+
+/** @param {Job<any>} job @param {string} remedy */
+export function outdated(job, remedy) {
+  return (
+    job.isOutdated && h(".notice.warn", null, `The plan has changed since this was worked out. ${remedy}`)
+  );
 }
 
 /** @param {string} label @param {() => void} onclick */

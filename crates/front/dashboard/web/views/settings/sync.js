@@ -10,6 +10,7 @@ import {
   counts,
   differences,
   entered,
+  outdated,
   removalFields,
   textOf,
   when,
@@ -79,6 +80,7 @@ export const syncTab = () => {
         panel(
           tried?.applied ? `Applied as plan ${tried.applied}` : "What it would change",
           tried?.files_differ && !tried.applied && button("Sync…", () => askToApply(tried)),
+          !tried?.applied && outdated(trial, "Choose the list again."),
           when(trial, ({ diff, notes }) => [
             differences(diff),
             notes.map((/** @type {string} */ note) => empty(`Note: ${note}.`)),
