@@ -73,7 +73,10 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Summary, MalformedSummary> {
         (lasting_rows, bytes) = postcard::take_from_bytes(bytes)?;
     }
     if version >= WITH_LINKS {
-        (links, bytes) = postcard::take_from_bytes(bytes)?;
+        (links, bytes) = postcard::take_from_bytes::<crate::LinkCounts>(bytes)?;
+        if links.size() == 0 && links.total != Count::ZERO {
+            return Err(MalformedSummary::Inconsistent);
+        }
     }
     let customers: Vec<Arc<str>> = header.customers.into_iter().map(Arc::from).collect();
     let (mut cells, customer) = (Vec::new(), |number: usize| customers.get(number).cloned());
@@ -104,6 +107,16 @@ mod tests {
 
     use super::*;
     use crate::Line;
+
+    #[test]
+    fn a_total_for_links_that_are_not_there_is_refused() {
+        let encoded = |total| {
+            let header = Header { plan: None, total: Count::ZERO, floor: Count::ZERO, customers: Vec::new() };
+            postcard::to_stdvec(&(WITH_LINKS, header, Vec::<u8>::new(), total, Vec::<u8>::new())).unwrap()
+        };
+        assert!(decode(&encoded(Count::ZERO)).is_ok());
+        assert!(decode(&encoded(Count { records: 1, packets: 1, bytes: 60 })).is_err());
+    }
 
     fn cell() -> impl Strategy<Value = Cell> {
         let amount = || prop_oneof![0..3u64, (0..3u64).prop_map(|n| n * 1000), any::<u64>()];
