@@ -154,3 +154,12 @@ pub(crate) fn filtered_rows(target: IpNet, plan: &Plan) -> impl Iterator<Item = 
         row.prefix != target && before.last().is_none_or(|range| !range.contains(&row.prefix))
     })
 }
+
+pub(crate) fn chosen_limit(row: &Row, target: IpNet) -> floodwall_model::Limit {
+    use floodwall_model::{Level, Limit};
+    (Level::ALL.into_iter())
+        .filter(|level| row.target(*level, target.addr()) == target)
+        .map(|level| row.limits.chosen(level))
+        .reduce(Limit::tighter)
+        .unwrap_or_else(|| row.limits.chosen(Level::Prefix))
+}

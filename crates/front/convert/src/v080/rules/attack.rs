@@ -162,7 +162,7 @@ impl Attack {
         let [was, is] =
             [0, 1].map(|later| plans.at(self.proved_in + later).customers.row_around(self.target));
         let is_lowered = was.zip(is).is_some_and(|(was, is)| {
-            let [old, new] = [was, is].map(|row| row.chosen_limit(self.target));
+            let [old, new] = [was, is].map(|row| crate::v080::policy::chosen_limit(row, self.target));
             was.customer == is.customer && was.limits != is.limits && new.tighter(old) == new
         });
         self.proved_in += Epoch::from(is_lowered && self.proved_in + 1 == self.began_at.epoch());
