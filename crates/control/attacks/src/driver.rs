@@ -107,7 +107,7 @@ async fn save(attacks: &Attacks) {
 }
 
 impl Attacks {
-    /// For a controller that is stopping. The others may be too, and would then all lack the same seconds.
+    /// For a backup, or a controller that is stopping. The others may be too, and would then all lack the same seconds.
     pub async fn save_last(&self) {
         let mut records = Vec::new();
         self.with_sources(|recorder, sources| {

@@ -59,6 +59,7 @@ pub struct Api {
     loaded: routes::plans::amend::LoadedFiles,
     /// For reading every row's saved peaks, which must not keep a reload waiting.
     history_lane: memory::Lane,
+    failed_backup: routes::backup::LastFailure,
 }
 
 impl Api {
@@ -77,6 +78,7 @@ impl Api {
             plan_lane: memory::Lane::default(),
             loaded: Default::default(),
             history_lane: memory::Lane::default(),
+            failed_backup: Default::default(),
         }
     }
 

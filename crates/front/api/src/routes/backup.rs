@@ -1,6 +1,7 @@
 //! The databases of which `floodwall backup` takes images, and its word that it has succeeded.
 
 use std::io::{self, Read};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
@@ -26,6 +27,7 @@ pub const OF_A_CONTROLLER: [&str; 2] = ["raft", "attacks"];
 /// An image leaves in pieces of this size with a pause after each, which is at most 128 MiB/s. The thread that sends it also takes
 /// a replica's alarms, and the disk has minutes to save.
 const PIECE: (u64, Duration) = (256 << 10, Duration::from_millis(2));
+const LONGEST_FAILURE: usize = 1000;
 /// The images that a process gives at once. Each keeps what is overwritten while it is read.
 static IMAGES: Semaphore = Semaphore::const_new(2);
 
@@ -38,6 +40,9 @@ pub(super) async fn database(State(api): State<Api>, Path(name): Path<String>) -
     let name = name.ok_or(Error::NotFound("a controller's databases are `raft` and `attacks`".into()))?;
     let is_ready = api.controller.roster().get(api.controller.name()).is_some_and(|it| it.ready);
     (is_ready && api.attacks.has_caught_up()).then_some(()).ok_or_else(Error::catching_up)?;
+    if name == OF_A_CONTROLLER[1] {
+        api.attacks.save_last().await;
+    }
     image(api.controller.current_disk().await?, name).await
 }
 
@@ -76,9 +81,25 @@ pub struct Backup {
     #[schema(value_type = i64)]
     pub taken_at: Time,
     pub comment: Option<String>,
+    /// Why it has failed, if it has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failure: Option<String>,
 }
 
-/// Says that a sound backup has been taken, for the audit log and for the metric of its age.
+/// When this controller last heard that a backup had failed, and why. It is not committed, since the log may be what fails.
+#[derive(Clone, Default)]
+pub(crate) struct LastFailure(Arc<Mutex<Option<(Time, String)>>>);
+
+impl LastFailure {
+    /// In words, unless a backup that began later has succeeded.
+    pub(crate) fn unless_mended(&self, backed_up_at: Option<Time>) -> Option<String> {
+        let last = self.0.lock().unwrap().clone().filter(|(at, _)| Some(*at) > backed_up_at);
+        last.map(|(_, why)| format!("the last backup failed: {why}"))
+    }
+}
+
+/// Says that a sound backup has been taken, for the audit log and for the metric of its age. A failure is one of this
+/// controller's problems until then.
 #[utoipa::path(post, path = "/backups", tag = "cluster", operation_id = "note_backup", request_body = Backup,
     responses((status = OK, body = Backup)))]
 pub(super) async fn note(
@@ -88,6 +109,11 @@ pub(super) async fn note(
 ) -> Result<Json<Backup>, Error> {
     let backup: Backup = json(&body)?;
     let (_, comment) = rules::remarks(&actor, None, backup.comment.clone())?;
+    if let Some(why) = &backup.failure {
+        let why = why.chars().filter(|it| !it.is_control()).take(LONGEST_FAILURE).collect();
+        *api.failed_backup.0.lock().unwrap() = Some((backup.taken_at.min(api.controller.now()), why));
+        return Ok(Json(backup));
+    }
     let began = jiff::Timestamp::from_second(backup.taken_at.epoch());
     let began = began.map_err(|error| Error::Invalid(format!("taken_at: {error}")))?;
     let deed = Deed { comment, ..Deed::new(&actor, "backup", format!("as of {began}")) };

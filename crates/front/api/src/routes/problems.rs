@@ -260,6 +260,8 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
         false,
     );
     add(elsewhere.into_iter().map(silence).collect(), "another collector still hears those routers", false);
+    let failed_backup = api.failed_backup.unless_mended(api.controller.backed_up_at());
+    add(Vec::from_iter(failed_backup), "what has changed since the last sound one is in no backup", false);
     problems
 }
 

@@ -14,7 +14,7 @@ use floodwall_api::Failure;
 use floodwall_api::routes::backup::Backup;
 use floodwall_api::routes::cluster::{Node, Status};
 use floodwall_config::Config;
-use floodwall_model::Role;
+use floodwall_model::{Role, Time};
 use floodwall_node::ARCHIVE;
 use ureq::http::Method;
 
@@ -34,17 +34,37 @@ pub(super) fn take(config: &Config, path: &Path) -> Result<Contents> {
     ensure!(fs::metadata(path).ok().is_none_or(|it| it.is_file()), "{} is not a plain file", path.display());
     let (client, draft) = (Client::new(config)?, path.with_added_extension("partial"));
     let file = create(&draft).with_context(|| format!("cannot write {}", draft.display()))?;
+    let taken_at = check_access(config, &client).inspect_err(|_| drop(fs::remove_file(&draft)))?;
     // On a share, the lock bars every other descriptor.
-    let outcome =
-        write(config, &client, file.try_clone()?).and_then(|it| it.of(&Reader::new(file.try_clone()?)?));
-    let contents = outcome.inspect_err(|_| drop(fs::remove_file(&draft)))?;
+    let outcome = write(config, &client, file.try_clone()?, taken_at)
+        .and_then(|it| it.of(&Reader::new(file.try_clone()?)?));
+    let contents = outcome.inspect_err(|error| {
+        drop(fs::remove_file(&draft));
+        report_failure(config, &client, taken_at, error);
+    })?;
     fs::rename(&draft, path)?;
     File::open(std::path::absolute(path)?.parent().context("a file has a folder")?)?.sync_all()?;
-    let backup = Backup { taken_at: contents.taken_at, comment: None };
+    let backup = Backup { taken_at, comment: None, failure: None };
     if let Err(error) = client.send::<Backup>(Method::POST, Route::new("backups"), &backup) {
         eprintln!("warning: the backup is sound, but the metric of its age may not show it: {error:#}");
     }
     Ok(contents)
+}
+
+/// Refuses a bundle, and a token that is no admin's, before the long work. Returns the cluster's time.
+fn check_access(config: &Config, client: &Client) -> Result<Time> {
+    let now = client.get::<Status>(Route::new("status"))?.now;
+    folder::copy(config, client).map(|_| now)
+}
+
+/// Nobody may be reading what a nightly job prints, so every controller is told.
+fn report_failure(config: &Config, client: &Client, taken_at: Time, error: &anyhow::Error) {
+    let failure = Some(Vec::from_iter(format!("{error:#}").split_whitespace()).join(" "));
+    let backup = Backup { taken_at, comment: None, failure };
+    for controller in config.nodes().filter(|node| node.role == Role::Controller) {
+        client.prefer(&controller.name);
+        drop(client.send::<Backup>(Method::POST, Route::new("backups"), &backup));
+    }
 }
 
 /// Makes a new file that only its owner can open. One that an interrupted backup has left is removed first.
@@ -60,10 +80,7 @@ fn create(draft: &Path) -> Result<File> {
 }
 
 /// The minutes come first, so that the controller knows every plan under which they were saved.
-fn write(config: &Config, client: &Client, file: File) -> Result<Findings> {
-    let began = client.get::<Status>(Route::new("status"))?.now;
-    // It refuses a bundle, and a token that is no admin's, before the long work.
-    folder::copy(config, client)?;
+fn write(config: &Config, client: &Client, file: File, began: Time) -> Result<Findings> {
     let writer = Writer::new(file, &Manifest::new(began, config.secrets().declaration()?.cluster))?;
     let mut draft = Draft { config, writer, findings: Findings::default() };
     std::thread::sleep(REPORTED_WITHIN);
