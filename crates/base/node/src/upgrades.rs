@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -25,6 +24,8 @@ use crate::{Net, Peer};
 /// A node that is refused calls again twice a second.
 const REFUSED_SHOWN_FOR: Duration = Duration::from_secs(3);
 const LONGEST_REFUSAL: u64 = 4096;
+/// The name of the note that every part may look for.
+const CHANGE: &str = "change";
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// What the parts of a process leave for the program that takes its place, by name. Each is a hint that the reader can do without.
@@ -50,7 +51,6 @@ struct Shared {
     refused: Mutex<BTreeMap<NodeName, (Release, Instant)>>,
     inherited: Notes,
     left: Mutex<Notes>,
-    is_changing: AtomicBool,
 }
 
 #[derive(Clone, Default)]
@@ -92,11 +92,16 @@ impl Upgrades {
 
     /// Says that the node stops only to execute the next program, as all the others do now.
     pub fn begin_change(&self) {
-        self.0.is_changing.store(true, Ordering::Relaxed);
+        self.leave(CHANGE, true);
     }
 
     pub fn is_changing(&self) -> bool {
-        self.0.is_changing.load(Ordering::Relaxed)
+        self.0.left.lock().unwrap().contains_key(CHANGE)
+    }
+
+    /// Whether the program before this one stopped only for it, a moment ago.
+    pub(crate) fn has_just_changed(&self) -> bool {
+        self.0.inherited.contains_key(CHANGE)
     }
 
     pub fn leave(&self, name: &str, note: impl Serialize) {

@@ -97,7 +97,9 @@ impl Uplink {
         };
         uplink.report();
         // The time that a slow disk took over the cache was not spent listening to the controllers.
-        let (give_up, mut warned) = (uplink.env.clock.instant() + PATIENCE, false);
+        // After an upgrade the cache is current, and the controllers have none to offer until they have synced their disks.
+        let patience = if uplink.env.net.upgrades().has_just_changed() { PATIENCE / 2 } else { PATIENCE };
+        let (give_up, mut warned) = (uplink.env.clock.instant() + patience, false);
         while uplink.plans.is_none() || !uplink.env.clock.is_synced() {
             if uplink.env.clock.instant() >= give_up {
                 if let Some(cached) = uplink.fetcher.cached().filter(|_| uplink.plans.is_none()) {

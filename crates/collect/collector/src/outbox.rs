@@ -78,6 +78,8 @@ pub(crate) struct Outbox {
     /// How many more bytes each replica may be resent.
     credits: BTreeMap<NodeName, usize>,
     saved: SavedMinutes,
+    /// How much of what it has restored may still be in memory, on its way to the shelf.
+    restored_bytes: usize,
     ledger: Ledger,
 }
 
@@ -200,6 +202,7 @@ impl Outbox {
     /// Takes up a delta that an earlier incarnation left on disk.
     pub(crate) fn restore(&mut self, id: DeltaId, frame: Frame, made: Instant) {
         self.ledger.stats.spooled_bytes += frame.0.len();
+        self.restored_bytes += frame.0.len() + OVERHEAD_BYTES;
         self.insert(id, Kept { frame: Some(frame), place: None, made, read_at: None, spooled: true });
     }
 

@@ -45,8 +45,13 @@ pub(crate) fn learned(collector: &Collector, now: Time) -> (Time, Vec<u8>) {
 
 impl Saver {
     /// Puts the spool back in `outbox`, and returns what had been learned.
-    pub(crate) async fn start(disk: Disk, outbox: &mut Outbox, now: Moment) -> (Self, Learned) {
-        let (store, saved) = match Store::load(&disk).await {
+    pub(crate) fn start(
+        disk: Disk,
+        stored: Result<(Option<Store>, Saved), DiskError>,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) -> (Self, Learned) {
+        let (store, saved) = match stored {
             Ok(loaded) => loaded,
             Err(error) => {
                 tracing::error!(?error, "starting without saved templates or spooled deltas");

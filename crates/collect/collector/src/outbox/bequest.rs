@@ -4,8 +4,8 @@ use super::{DeltaId, Outbox, SpoolChanges};
 use crate::shelf;
 use floodwall_node::Frame;
 
-/// The next incarnation holds all of it in memory.
-const MOST_BYTES: usize = 128 << 20;
+/// The next incarnation holds all of it in memory at first. It is seven minutes of a collector at 500,000 records a second.
+const MOST_BYTES: usize = 1 << 30;
 
 impl Outbox {
     /// The changes that put every delta on disk, or else the oldest, whose minutes are then whole. It blocks on the shelf.

@@ -99,6 +99,7 @@ impl Shelver for Outbox {
 impl Outbox {
     /// Gives up deltas until the bounds on age and size hold.
     pub(crate) fn enforce_bounds(&mut self, now: Instant) {
+        self.restored_bytes = self.restored_bytes.min(self.ledger.stats.bytes);
         while let Some(id) = self.least_needed(now) {
             self.give_up(id);
         }
@@ -125,7 +126,7 @@ impl Outbox {
                 || (stats.shelved_bytes > MAX_SHELVED_BYTES && oldest.1.place.is_some())
             {
                 oldest
-            } else if stats.bytes > MAX_BYTES {
+            } else if stats.bytes > MAX_BYTES.max(self.restored_bytes + MAX_BYTES - CROWDED_BYTES) {
                 stream.kept.range(stream.shelved_before..).next().unwrap_or(oldest)
             } else {
                 return None;

@@ -295,6 +295,23 @@ fn the_spool_never_holds_a_delta_without_the_minutes_that_are_known_to_be_saved(
 }
 
 #[test]
+fn what_was_restored_is_not_given_up_for_its_size() {
+    let mut outbox = outbox();
+    for (incarnation, second) in [(5, 1), (7, 0), (3, 2)] {
+        let frame = Frame(vec![incarnation; MAX_BYTES / 2].into());
+        outbox.restore(DeltaId { shard: 0, incarnation: incarnation.into(), sequence: 0 }, frame, at(second));
+    }
+    outbox.enforce_bounds(at(3));
+    outbox.handle_ack("a", &Ack { credit_bytes: usize::MAX, ..Ack::default() }, at(3));
+    let mut order = Vec::new();
+    outbox.poll_resends(at(3), |_, frame| {
+        order.push(frame.0[0]);
+        true
+    });
+    assert_eq!(order.len(), 3);
+}
+
+#[test]
 fn an_earlier_incarnations_deltas_go_to_each_new_replica_until_their_minute_is_saved() {
     let mut outbox = outbox();
     outbox.restore(DeltaId { shard: 0, incarnation: 0, sequence: 0 }, Frame(vec![9].into()), at(0));

@@ -21,6 +21,8 @@ use super::trial::Question;
 /// It goes on naming the running program after another has been installed in its place.
 pub(crate) const RUNNING: &str = "/proc/self/exe";
 const TRIAL_WITHIN: Duration = Duration::from_secs(240);
+/// A collector that stops writes the counts and samples that it has in memory.
+const HANDED_OVER_BYTES: u64 = 512 << 20;
 /// What is passed on of a program's reasons.
 const LONGEST_REASON: usize = 1000;
 
@@ -128,6 +130,9 @@ fn copy(disk: &Disk, from: &Path, to: &Path, mut room: u64) -> io::Result<bool> 
     drop(fs::remove_dir_all(to));
     fs::create_dir(to)?;
     let names = floodwall_process::databases(from)?;
+    if names.iter().any(|name| name == "collector") {
+        room = room.checked_sub(HANDED_OVER_BYTES).ok_or(io::ErrorKind::StorageFull)?;
+    }
     for name in names.iter().filter(|name| *name != ARCHIVE && !name.contains(OFFER)) {
         let (length, mut image) = disk.image(name)?;
         room = room.checked_sub(3 * length).ok_or(io::ErrorKind::StorageFull)?;
