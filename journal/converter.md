@@ -62,6 +62,18 @@ Each release wraps the commands that it inherits once more, so a log of 0.5.0 ha
 The frozen modules use no other crate of the workspace. Three live ones remain on the way to 0.7.0's types: the sketch writer for 0.3.0's blocks, the attack records' checksums, and the configuration's
 parser, which finds the edges that plans before 0.6.0 lack.
 
+## The log of 0.8.0
+
+The fixes after 0.8.0 change what a plan's date and a restore do, and no stored type. Replayed by the new code, its log gave other counts of changes than the nodes had seen, and the controllers refused to serve.
+
+| option | why not |
+| --- | --- |
+| Replay it with today's code, and have the first leader commit its state. | The controllers would agree, but on something other than what was acknowledged. |
+| Copy everything that it can reach, as for 0.6.0. | The model and the customer file's parser would double the copy, and are unchanged but for one function. |
+| Copy the ledger, the registry and the policy into `v080`, over today's model. | Chosen. It is about 5,700 lines. |
+
+A script copied those crates, and deleted whatever the compiler called broken or dead until nothing was. The state passes to today's code as bytes. So `v080` is not self-contained as the others are, and only its hundred histories guard it against a change in the model.
+
 ## How it is checked
 
 - Each release applied 100 random logs of every kind of command, and the frozen code must come to that release's snapshots, field by field.
