@@ -17,7 +17,7 @@ A new collector closes no window from before its start, so nothing held those op
 
 | option | verdict |
 | --- | --- |
-| Hand over the exporters' whole state, so that the windows close as complete. | Not built. It is some thirty types, which would all become formats, and it would not help after a crash or from 0.8.0. |
+| Hand over the exporters' whole state, so that the windows close as complete. | Not built. Its many types would all become formats, and it would not help after a crash or from 0.8.0. |
 | Let the windows settle, and hold only their minute. | Not built. A minute is promised within 15 s of its last window settling. |
 | Keep a window open while the collector says that a slow router owes flows of it. | Taken. Collectors say that twice a second already, and know the lags from their disks. |
 
@@ -34,7 +34,7 @@ The wait ends three seconds after the router's lag, or after ten seconds without
 
 Watched records were not kept at all, since they had been sent. They are now, for as long as a watch is likely to reach back, within the same bounds as the others. Sending them again is safe only to a replica that has restarted too. One that has not would count them twice, and could block an innocent host. So inherited sums name their collector's life, and a replica that has heard an earlier life drops them.
 
-Signs are not handed over. The later part of a flood must therefore be enough for a watch, which it is from twice the limit on. Records that only the shelf has are not handed over either.
+Signs are not handed over. The later part of a flood must therefore be enough for a watch by itself. Records that only the shelf has are not handed over either.
 
 ## Windows that no collector may send again
 
