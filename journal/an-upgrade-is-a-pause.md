@@ -44,6 +44,8 @@ Writing every unsaved window at every stop would add a minute of sketches to the
 
 Every change from one copy to the other loses up to 200 ms. Restarted replicas counted whichever copy was resent first, and each life of a collector gave its copies another rank. Parcels now wait until every collector has been heard, for six seconds at most, and then defer to the preferred copy while resends last. Only the newest life sets the rank. Blocks do not wait for any of that.
 
+Five upgrades used to lose about 650 of 100,000 records. A few can still be lost where the two collectors come back in another order than they first started in, since the longest receiver is preferred.
+
 ## Slow disks
 
 With syncs of 200 ms, a flood was blocked after 7.3 s. The controllers could block after 3.0 s. The collector waited for their plans until 4.9 s, and then opened two more databases at 1.2 s each. Nodes now open their databases side by side, and after an upgrade they wait one second for plans and not two.

@@ -53,6 +53,11 @@ impl Gathering {
         matches!(self, Self::Holding(_))
     }
 
+    /// Whether parcels that it has held may have yet to be counted.
+    pub(crate) fn is_settling(self, now: Instant) -> bool {
+        self.holds() || matches!(self, Self::Deferring(since) if now - since < LULL)
+    }
+
     /// Whether any collector may have more to send.
     pub(crate) fn is_on(self) -> bool {
         matches!(self, Self::Holding(_) | Self::Deferring(_))

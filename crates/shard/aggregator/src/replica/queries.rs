@@ -90,7 +90,9 @@ impl Replica {
             Reply::Expired
         } else if unheard_may_hold {
             unavailable("only another replica can have that window")
-        } else if self.awaits_replay(minute_of(epoch), now) {
+        } else if self.awaits_replay(minute_of(epoch), now)
+            || (epoch <= self.started.time.epoch() && self.arbiter.gathering.is_on())
+        {
             unavailable("the collectors have yet to send that window again")
         } else {
             Reply::NotFound

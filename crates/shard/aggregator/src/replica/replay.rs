@@ -123,7 +123,8 @@ impl Replica {
         let is_moving = now.instant - self.intake.resent_at.max(changed_at.unwrap_or(self.intake.resent_at))
             < LONGEST_STANDSTILL;
         let may_connect = now.instant - self.started.instant < CONNECTS_WITHIN
-            && self.collectors_of(start).any(|id| !self.streams.is_current(id, now.instant));
+            && self.collectors_of(start).any(|id| !self.streams.is_current(id, now.instant))
+            || self.arbiter.gathering.is_settling(now.instant);
         // A long replay's minutes are saved one after another, so that they need not all be in memory at once.
         let is_whole = || {
             changed_at.is_some_and(|at| now.instant - at >= PARCELS_WAIT)
