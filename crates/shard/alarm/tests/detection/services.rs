@@ -105,6 +105,21 @@ impl Shard {
         self.shape_from(first, mix);
     }
 
+    /// The same as records that are each a new flow of so many samples.
+    pub(crate) fn pace_in_new_flows(
+        &mut self,
+        mix: &[Kind],
+        (per_second, each): (i64, u64),
+        during: Range<i64>,
+    ) {
+        let first = self.samples.len();
+        self.pace(mix, per_second, during);
+        for (_, sample) in &mut self.samples[first..] {
+            sample.shape = Headers { blend: Blend::Even, ..sample.shape.headers() }.into();
+            (sample.packets, sample.bytes) = (each, each * sample.bytes);
+        }
+    }
+
     /// The same as unsampled flows of ten seconds, which a cache exports as they end. Each keeps its ports, and gives a mean length.
     pub(crate) fn carry_in_flows(&mut self, mix: &[Kind], flows: u32, pps: f64, during: Range<i64>) {
         for start in during.step_by(10_000) {
