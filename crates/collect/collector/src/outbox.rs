@@ -167,6 +167,10 @@ impl Outbox {
         self.replicas.get(&shard).map_or(&[], Vec::as_slice)
     }
 
+    pub(crate) fn shard_of(&self, replica: &str) -> Option<ShardId> {
+        self.shards.get(replica).copied()
+    }
+
     pub(crate) fn stats(&self) -> OutboxStats {
         let owed_bytes = |stream: &ShardOutbox| {
             let owed: RangeSet<_> =

@@ -13,6 +13,7 @@ use floodwall_wire::dual::{Clues, Folded};
 use crate::counts::Delivered;
 use crate::dual::{Arbiter, Delivery, Doubled, LONGEST_TRIAL, Ruling};
 use crate::streams::{CollectorId, SILENCE, StreamId, Streams};
+use crate::waits::Waits;
 use crate::windows::Windows;
 use crate::{Metrics, Now, minute_of};
 
@@ -48,6 +49,7 @@ pub(crate) struct Intake {
     pub(crate) attributions: Vec<(CollectorId, Vec<Attribution>)>,
     /// The detectors are told before they next judge. Telling goes through all feeds, and at a start most alarms have news.
     pub(crate) has_new_relations: bool,
+    pub(crate) waits: Waits,
 }
 
 impl Intake {
@@ -91,6 +93,7 @@ impl Counting<'_> {
     pub(crate) fn pass(&mut self, from: &NodeName, mut alarm: Alarm, now: Now) -> Searched {
         let collector = self.streams.id(from);
         alarm.drop_repeats(self.streams.first_alarm(collector, alarm.sequence));
+        self.intake.waits.handle_alarm(collector, &alarm, now.instant);
         self.metrics.too_late_records.inc_by(alarm.lacks.too_late.into());
         self.metrics.signs.inc_by(alarm.sign_count() as u64);
         self.metrics.sums.inc_by(alarm.sum_count() as u64);

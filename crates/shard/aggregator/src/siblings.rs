@@ -42,7 +42,7 @@ struct Sibling {
     started: Epoch,
     remembers_from: Epoch,
     silent: Vec<NodeName>,
-    is_rationed: bool,
+    is_late: bool,
     unreached: Vec<NodeName>,
     /// Its connection has ended since.
     is_down: bool,
@@ -129,7 +129,7 @@ impl Siblings {
     /// Whether rows can be left to a sibling: it runs, and has every collector and controller that this replica has.
     pub(crate) fn can_act(&self, name: &NodeName, own: &Handicap<'_>, now: Instant) -> bool {
         self.members.get(name).and_then(Option::as_ref).is_some_and(|sibling| {
-            let hears = sibling.is_rationed || sibling.silent.iter().all(|it| own.silent.contains(it));
+            let hears = sibling.is_late || sibling.silent.iter().all(|it| own.silent.contains(it));
             let reaches = sibling.unreached.iter().all(|it| own.unreached.contains(it));
             let runs = !sibling.is_down && now - sibling.heard_at < SLOWEST_BEAT.min(STALLED + own.lag);
             hears && reaches && runs
@@ -200,14 +200,14 @@ impl Siblings {
             self.never_complete.extend(beat.never_complete);
             self.never_complete.remove(Epoch::MIN..windows.horizon());
         }
-        let Beat { caught_up, started, remembers_from, silent, is_rationed, replicated, editions, .. } = beat;
+        let Beat { caught_up, started, remembers_from, silent, is_late, replicated, editions, .. } = beat;
         let sibling = Sibling {
             heard_at: now.instant,
             caught_up,
             started,
             remembers_from,
             silent,
-            is_rationed,
+            is_late,
             unreached: beat.unreached,
             is_down: false,
             windows: held,

@@ -370,7 +370,7 @@ impl Streams {
         done: &RangeSet<Epoch>,
         has_news: bool,
         now: Now,
-    ) -> impl Iterator<Item = (NodeName, Ack)> {
+    ) -> impl Iterator<Item = (CollectorId, NodeName, Ack)> {
         self.collectors.iter_mut().zip(0..).flat_map(move |(Collector { name, streams, .. }, id)| {
             let shared = shared.remove(&id).unwrap_or_default();
             let wants_replay = replays.contains(&id);
@@ -384,6 +384,7 @@ impl Streams {
                 let wanted = stream.merged.gaps(&stream.kept).filter(|_| wants_replay).collect();
                 let keep_for = stream.keep_for(done, now);
                 (
+                    id,
                     name.clone(),
                     Ack {
                         incarnation,

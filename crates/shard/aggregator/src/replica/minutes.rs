@@ -193,7 +193,9 @@ impl Replica {
         let is_overdue = !self.drafted.contains_key(&start)
             && now.time >= Time::start_of(start + 60 + LONGEST_WAIT_SECONDS);
         !is_overdue
-            && (self.sheds_counting(now) || self.windows.waiting_bytes(start..start + 60) > FEW_WAITING_BYTES)
+            && (self.sheds_counting(now)
+                || self.overload.wanted_deltas(now).is_some()
+                || self.windows.waiting_bytes(start..start + 60) > FEW_WAITING_BYTES)
     }
 
     /// Whether a draft is what the collectors have left of a minute that was saved on disks which may now be lost.

@@ -112,7 +112,7 @@ impl Replica {
             });
             self.outputs.extend(evidence.map(Output::Evidence));
         }
-        if self.is_rationed || self.detector.is_taking_in_storm() {
+        if self.is_late() || self.detector.is_taking_in_storm() {
             return;
         }
         let (readings, sources, windows, _) = self.for_reading(now);

@@ -30,7 +30,7 @@ impl Replica {
         self.metrics.watched.set(self.detector.watched() as i64);
         self.metrics.waiting.set(self.detector.waiting() as i64);
         self.metrics.overdue_hosts.inc_by(self.detector.take_overdue());
-        if now.instant >= self.next_beat || self.is_rationed != self.has_said_rationed {
+        if now.instant >= self.next_beat || self.has_new_wishes(now) {
             self.next_beat = now.instant + BEAT;
             self.beat(now);
         }

@@ -269,7 +269,7 @@ fn a_rationed_replica_says_at_once_which_rows_it_leaves_and_takes_them_back_from
     rig.run_to(5_500);
     rig.replica.set_rationed(true);
     rig.run_to(5_600);
-    assert_eq!(rig.ack.take().map(|ack| (ack.is_rationed, ack.leaves)), Some((true, [false, true, false])));
+    assert_eq!(rig.ack.take().map(|ack| (ack.is_late, ack.leaves)), Some((true, [false, true, false])));
 
     rig.replica.handle_down(&"b".into());
     rig.resend(1);
@@ -283,7 +283,7 @@ fn leaves_rows(unreached: &[&str], is_connected_itself: bool, after_ms: i64) -> 
     let mut rig = Rig::new();
     rig.run_to(5_000);
     let unreached = unreached.iter().map(|name| (*name).into()).collect();
-    let beat = Beat { is_rationed: true, unreached, ..rig.beat() };
+    let beat = Beat { is_late: true, unreached, ..rig.beat() };
     rig.replica.handle_sibling(&"b".into(), Exchange::Beat(beat), at(5_000));
     rig.replica.set_connected(|_| Vec::from_iter(is_connected_itself.then(|| "x".into())));
     rig.replica.set_rationed(true);
