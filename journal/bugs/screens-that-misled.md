@@ -8,4 +8,4 @@
 
 **Fix.** A link's figures include framing. The stream carries the plan's number, so a customer's rows are read again and a preview says that it is out of date. A link's page lists its warning's customers. The commands name the missing customer, the wider rule and the new address.
 
-**Test.** `seeing.test.js` and `settings.test.js`.
+**Test.** `seeing.test.js`, `settings.test.js` and `ops/commands_hide_what_is_missing`. The order of painting and the words of `replace` have no test.
