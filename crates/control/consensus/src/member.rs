@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use floodwall_model::{Lineage, NodeName, Role};
-use floodwall_node::{Disk, DiskError, Doorman, Env, Event};
+use floodwall_node::{Disk, DiskError, Env, Event};
 use floodwall_wire::Message;
 use floodwall_wire::consensus::{Mark, Note, Position};
 use futures_util::future::BoxFuture;
@@ -97,31 +97,6 @@ pub(crate) struct Shared<M: Machine> {
     requests: mpsc::Sender<(NodeName, u64, Request)>,
 }
 
-impl<M: Machine> Shared<M> {
-    /// Returns whether the message was for consensus.
-    fn take(&self, from: &NodeName, message: &Message) -> bool {
-        match message {
-            Message::Testimony(testimony) => {
-                self.link.witnesses.handle_answer(from, testimony.id, testimony.mark)
-            }
-            Message::Consensus(bytes) => match postcard::from_bytes(bytes) {
-                Ok(Packet::Request(id, request)) => drop(self.requests.try_send((from.clone(), id, request))),
-                Ok(Packet::Response(id, response)) => self.link.controllers.handle_answer(from, id, response),
-                Err(error) => tracing::warn!(%from, %error, "malformed consensus packet"),
-            },
-            _ => return false,
-        }
-        true
-    }
-}
-
-/// The controller's inbox is shared with every edge and replica, and no vote or commit waits in it.
-impl<M: Machine> Doorman for Shared<M> {
-    fn pass(&self, from: &NodeName, message: Message, _: usize) -> Option<Message> {
-        (!self.take(from, &message)).then_some(message)
-    }
-}
-
 /// A handle on this controller's member of the Raft group.
 #[derive(Clone)]
 pub struct Consensus<M: Machine>(pub(crate) Arc<Shared<M>>);
@@ -163,7 +138,6 @@ impl<M: Machine> Consensus<M> {
             turns: Mutex::default(),
             requests,
         }));
-        env.net.set_doorman(Arc::<Shared<M>>::downgrade(&member.0));
         let run = Runtime::scope(env.rng.random(), driver::run(member.clone(), writer, waiting));
         Ok((member, Box::pin(run)))
     }
@@ -182,10 +156,26 @@ impl<M: Machine> Consensus<M> {
                 link.controllers.handle_down(&peer.name);
                 link.witnesses.handle_down(&peer.name);
             }
-            // These came before the member was opened.
-            Event::Message(peer, message) => _ = self.0.take(&peer.name, message),
+            Event::Message(peer, message) => _ = self.handle_message(&peer.name, message),
             Event::Up(_) => {}
         }
+    }
+
+    /// The same for a message, on any thread. Returns whether it was for consensus.
+    pub fn handle_message(&self, from: &NodeName, message: &Message) -> bool {
+        let link = &self.0.link;
+        match message {
+            Message::Testimony(testimony) => link.witnesses.handle_answer(from, testimony.id, testimony.mark),
+            Message::Consensus(bytes) => match postcard::from_bytes(bytes) {
+                Ok(Packet::Request(id, request)) => {
+                    drop(self.0.requests.try_send((from.clone(), id, request)))
+                }
+                Ok(Packet::Response(id, response)) => link.controllers.handle_answer(from, id, response),
+                Err(error) => tracing::warn!(%from, %error, "malformed consensus packet"),
+            },
+            _ => return false,
+        }
+        true
     }
 
     /// The committed state as far as this member has applied it. It may be old; see [`Self::barrier`].

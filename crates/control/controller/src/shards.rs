@@ -35,10 +35,13 @@ impl Aggregators for Shards {
     }
 }
 
-/// An answer goes straight to whoever waits for it, and not behind a storm's evidence in the inbox.
+/// An answer goes straight to whoever waits for it, and so do Raft's messages. Neither waits behind a storm's evidence in the
+/// inbox.
 impl Doorman for Shared {
     fn pass(&self, from: &NodeName, message: Message, _: usize) -> Option<Message> {
-        let Message::Answer(answer) = message else { return Some(message) };
+        let Message::Answer(answer) = message else {
+            return (!self.consensus.handle_message(from, &message)).then_some(message);
+        };
         self.queries.handle_answer(from, answer.id, answer.reply);
         None
     }
