@@ -75,7 +75,7 @@ pub(crate) struct Outbox {
     /// The inverse of `replicas`.
     shards: BTreeMap<NodeName, ShardId>,
     streams: BTreeMap<(ShardId, Incarnation), ShardOutbox>,
-    /// How many more bytes each replica may be resent.
+    /// How many more bytes each replica may be resent, while it is connected.
     credits: BTreeMap<NodeName, usize>,
     saved: SavedMinutes,
     /// How much of what it has restored may still be in memory, on its way to the shelf.
@@ -186,13 +186,10 @@ impl Outbox {
     /// What a new delta should say of those before it.
     pub(crate) fn kept_before(&self, DeltaId { shard, incarnation, sequence }: DeltaId) -> delta::Kept {
         let first = self.streams.get(&(shard, incarnation)).and_then(|stream| stream.kept.first_key_value());
-        let mut streams = self.streams.range((shard, Incarnation::MIN)..=(shard, Incarnation::MAX));
         delta::Kept {
             count: first.map_or(0, |(first, _)| sequence.saturating_sub(*first)),
             since: first.and_then(|(_, kept)| kept.read_at),
-            has_earlier: streams.any(|((_, other), it)| {
-                *other != incarnation && it.debts.values().any(|debt| !debt.owed.is_empty())
-            }),
+            has_earlier: self.owed_earlier(shard, incarnation).next().is_some(),
         }
     }
 
@@ -239,6 +236,24 @@ impl Outbox {
             }
             debt.to_resend = debt.owed.clone();
         }
+    }
+
+    pub(crate) fn handle_down(&mut self, replica: &str) {
+        self.credits.remove(replica);
+    }
+
+    /// Whether earlier incarnations' deltas are owed, but only to other replicas than this. New deltas say only the first.
+    pub(crate) fn owes_earlier_to_others_only(&self, replica: &str, present: Incarnation) -> bool {
+        let Some(&shard) = self.shards.get(replica) else { return false };
+        let owed = || self.owed_earlier(shard, present);
+        owed().next().is_some() && owed().all(|name| **name != *replica)
+    }
+
+    /// The replicas that are owed deltas of other incarnations than the `present` one.
+    fn owed_earlier(&self, shard: ShardId, present: Incarnation) -> impl Iterator<Item = &NodeName> {
+        let streams = self.streams.range((shard, Incarnation::MIN)..=(shard, Incarnation::MAX));
+        let debts = streams.filter(move |((_, life), _)| *life != present).flat_map(|(_, it)| &it.debts);
+        debts.filter(|(_, debt)| !debt.owed.is_empty()).map(|(name, _)| name)
     }
 
     pub(crate) fn were_saved(&self, replica: &str) -> Option<&RangeSet<Epoch>> {
@@ -294,7 +309,9 @@ impl Outbox {
     /// Offers each replica's missed deltas to `send`, oldest first, until it returns false for that replica
     /// or the credit is used up, or the next has yet to come from the shelf.
     pub(crate) fn poll_resends(&mut self, now: Instant, mut send: impl FnMut(&str, &Frame) -> bool) {
-        for stream in self.streams.values_mut() {
+        let mut streams = Vec::from_iter(self.streams.values_mut());
+        streams.sort_by_key(|stream| stream.kept.first_key_value().map(|(_, kept)| kept.made));
+        for stream in streams {
             let mut sent = Vec::new();
             for (name, debt) in &mut stream.debts {
                 let Some(credit) = self.credits.get_mut(name) else { continue };
@@ -352,8 +369,8 @@ impl ShardOutbox {
         Some(kept.made) > self.unsaved_after
     }
 
-    fn forgive(&mut self, sequence: u64) {
-        for debt in self.debts.values_mut() {
+    fn forgive(&mut self, sequence: u64, is_forgiven: impl Fn(&NodeName) -> bool) {
+        for (_, debt) in self.debts.iter_mut().filter(|(name, _)| is_forgiven(name)) {
             debt.owed.remove(only(sequence));
             debt.to_resend.remove(only(sequence));
         }

@@ -49,6 +49,7 @@ struct Sibling {
     windows: BTreeMap<Epoch, Option<CopyStanding>>,
     replicated: RangeSet<Epoch>,
     editions: BTreeMap<Epoch, [Edition; 2]>,
+    owed_from: BTreeMap<NodeName, Epoch>,
 }
 
 /// What this replica lacks itself, and so cannot hold against a sibling.
@@ -151,6 +152,11 @@ impl Siblings {
         self.count_live(now) > 0 && self.live(now).all(|(_, sibling)| sibling.silent.contains(collector))
     }
 
+    /// See [`Beat::owed_from`].
+    pub(crate) fn owed_from(&self, now: Instant) -> impl Iterator<Item = (&NodeName, &Epoch)> {
+        self.live(now).flat_map(|(_, sibling)| &sibling.owed_from)
+    }
+
     pub(crate) fn any_holds(&self, epoch: Epoch, now: Instant) -> bool {
         self.live(now).any(|(_, sibling)| sibling.windows.contains_key(&epoch))
     }
@@ -213,6 +219,7 @@ impl Siblings {
             windows: held,
             replicated,
             editions,
+            owed_from: beat.owed_from,
         };
         self.members.insert(from.clone(), Some(sibling));
         let each =

@@ -42,7 +42,7 @@ pub(crate) type CollectorId = u16;
 pub(crate) type StreamId = (CollectorId, Incarnation);
 
 /// Why a collector's close of a window is not here.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Unclosed {
     /// It runs, and waits for its exporters.
     Waiting,
@@ -61,6 +61,8 @@ struct DeltaStream {
     kept: Range<u64>,
     /// The minute in which the first of those was read.
     kept_from: Epoch,
+    /// Its newest delta said that its collector owes some replica an earlier incarnation's.
+    follows_debts: bool,
     first_window: Epoch,
     closed_through: Epoch,
     read_at: Time,
@@ -109,6 +111,8 @@ struct Collector {
     heard: Option<[Instant; 2]>,
     /// Its last delta said that it has some of an earlier incarnation's.
     has_earlier: bool,
+    /// The incarnation that has said that it owes this replica none of those.
+    paid_up: Option<Incarnation>,
     /// It has let go of the deltas from before this minute.
     kept_from: Epoch,
     awaited: Vec<Awaited>,
@@ -136,6 +140,7 @@ impl Streams {
             unbroken_since: Instant::default(),
             heard: None,
             has_earlier: false,
+            paid_up: None,
             kept_from: Epoch::MIN,
             awaited,
             first_alarm: None,
@@ -196,6 +201,7 @@ impl Streams {
             merged: RangeSet::new(),
             kept: 0..0,
             kept_from: Epoch::MIN,
+            follows_debts: false,
             first_window: delta.first_window,
             closed_through: Epoch::MIN,
             read_at: delta.read_at,
@@ -223,7 +229,7 @@ impl Streams {
             stream.kept_from = minute_of(delta.kept.since.unwrap_or(delta.read_at).epoch());
             collector.kept_from = collector.kept_from.max(stream.kept_from);
             stream.current_at = now.instant_of(delta.read_at);
-            stream.first_window = delta.first_window;
+            (stream.first_window, stream.follows_debts) = (delta.first_window, delta.kept.has_earlier);
             stream.read_at = delta.read_at;
             (stream.seen_through, stream.sketched_through) = (delta.seen_through, delta.sketched_through);
             // The newest word counts: after a step back in time, closes start again lower down.
@@ -290,6 +296,17 @@ impl Streams {
     /// Whether it could send deltas that this replica has not merged.
     pub(crate) fn keeps_more(&self, id: CollectorId, now: Instant) -> bool {
         self.live(id, now).any(|stream| stream.merged.gaps(&stream.kept).next().is_some())
+    }
+
+    pub(crate) fn handle_paid_up(&mut self, id: CollectorId, incarnation: Incarnation) {
+        self.collectors[usize::from(id)].paid_up = Some(incarnation);
+    }
+
+    /// Whether it may have yet to send this replica deltas of an earlier incarnation.
+    pub(crate) fn owes_earlier(&self, id: CollectorId, now: Instant) -> bool {
+        let Collector { streams, paid_up, .. } = &self.collectors[usize::from(id)];
+        let newest = streams.iter().max_by_key(|(_, stream)| stream.current_at);
+        newest.is_some_and(|(life, it)| it.follows_debts && it.is_live(now) && Some(*life) != *paid_up)
     }
 
     /// The minute in which the oldest delta that it may still keep was read.

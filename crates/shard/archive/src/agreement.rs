@@ -17,7 +17,8 @@
 //! Rounds start from true time in milliseconds. Counting from one, replicas that had all restarted could agree
 //! in a low round, and a disk restored afterwards could bring back a lone vote from a higher one.
 //!
-//! If no promise carries a vote, the proposer is free to choose, and takes the most complete candidate.
+//! If no promise carries a vote, the proposer is free to choose, and takes the most complete candidate. A replica proposes only
+//! once its own is complete or ripe, so the one that is chosen has at least as much.
 //!
 //! Slow disks may stretch any step without limit, so no timer ever undoes one. A proposer asks again under the same
 //! ballot, its rivals wait while it does, and two votes under one ballot choose the minute whenever they are heard of.
@@ -54,6 +55,8 @@ pub(crate) struct Voter {
     pub(crate) vouches_for: Option<Life>,
     /// It still waits for windows of the minute, and so may yet have the best candidate.
     pub(crate) unsettled: bool,
+    /// Its candidate has all that the collectors in reach can add.
+    pub(crate) is_ripe: bool,
 }
 
 #[derive(Debug)]
@@ -146,12 +149,18 @@ impl Agreement {
 
     /// Starts an attempt when one is due, and moves it on when it has waited long enough.
     pub(crate) fn poll(&mut self, me: &Voter, now: Instant, time: Time) -> Vec<Action> {
+        let wait = TURN * me.turn + if self.has_complete_candidate() { Duration::ZERO } else { PARTIAL_WAIT };
+        if self.candidate.is_some() && !(me.is_ripe || self.has_complete_candidate() || self.has_voted()) {
+            self.waiting_since.get_or_insert(now);
+            let due = self.next_attempt.unwrap_or(now + wait).max(now + TURN * me.turn);
+            (self.attempt, self.next_attempt) = (None, Some(due));
+            return Vec::new();
+        }
         let actions = self.propose(now);
         if !actions.is_empty() || self.likeliest().is_none() {
             return actions;
         }
         self.waiting_since.get_or_insert(now);
-        let wait = TURN * me.turn + if self.has_complete_candidate() { Duration::ZERO } else { PARTIAL_WAIT };
         if now < *self.next_attempt.get_or_insert(now + wait) {
             return Vec::new();
         }

@@ -37,6 +37,8 @@ const QUEUE: usize = 1024;
 pub struct Outlook {
     /// The minutes that still wait for a slow exporter. Nobody may save them as partial yet.
     pub held_open: BTreeSet<Epoch>,
+    /// The minutes that may yet get deltas, or have got some since their draft. This replica proposes none of them as partial.
+    pub unripe: RangeSet<Epoch>,
     /// No draft will come of an earlier minute, even after a restart.
     pub horizon: Epoch,
 }

@@ -318,6 +318,7 @@ impl Keeper {
                 && !self.forgotten.contains(&start),
             vouches_for: self.pledges.vouch_for(start),
             unsettled: self.outlook.as_ref().is_some_and(|outlook| outlook.held_open.contains(&start)),
+            is_ripe: self.outlook.as_ref().is_some_and(|outlook| !outlook.unripe.contains(&start)),
         }
     }
 

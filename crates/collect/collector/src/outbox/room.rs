@@ -19,7 +19,7 @@ const CROWDED_BYTES: usize = 128 << 20;
 pub(super) const MAX_BYTES: usize = 160 << 20;
 /// That is an hour of a collector at 500,000 records a second, if all its routers export twice.
 const MAX_SHELVED_BYTES: u64 = 8 << 30;
-/// A replica that is away for longer copies its siblings, and a running one has forgotten the windows of a saved minute.
+/// A replica that is away for longer copies its siblings or asks again, and a running one has forgotten the windows of a saved minute.
 pub(super) const OWED_FOR: Duration = Duration::from_secs(300);
 /// How much is read back for a replica beyond its credit, so that its next acknowledgement finds some ready.
 const READ_AHEAD_BYTES: usize = 64 << 10;
@@ -109,7 +109,7 @@ impl Outbox {
             {
                 stream.aged_before = sequence + 1;
                 if !stream.lacks_majority(sequence) {
-                    stream.forgive(sequence);
+                    stream.forgive(sequence, |replica| !self.credits.contains_key(replica));
                     stream.forget_paid(key, only(sequence), &mut self.ledger);
                 }
             }
@@ -140,7 +140,7 @@ impl Outbox {
         let key = (id.shard, id.incarnation);
         let stream = self.streams.get_mut(&key).expect("the delta is kept");
         self.ledger.stats.abandoned += u64::from(stream.lacks_majority(id.sequence));
-        stream.forgive(id.sequence);
+        stream.forgive(id.sequence, |_| true);
         stream.forget_paid(key, only(id.sequence), &mut self.ledger);
         stream.forget(id.sequence, &mut self.ledger);
     }

@@ -115,6 +115,31 @@ fn old_deltas_of_minutes_that_were_saved_without_them_are_given_up() {
     assert_eq!(outbox.stats().abandoned, 1);
 }
 
+#[test]
+fn earlier_lives_are_resent_oldest_first_however_old_and_a_replica_is_told_when_it_has_them() {
+    let (mut outbox, now) = (outbox(), at(10) + OWED_FOR);
+    for (incarnation, second) in [(9, 1), (3, 2), (5, 3)] {
+        outbox.restore(
+            DeltaId { shard: 0, incarnation, sequence: 0 },
+            Frame(vec![second].into()),
+            at(second.into()),
+        );
+    }
+    let pay = |outbox: &mut Outbox, replica| {
+        let receipt = Ack { merged: [0..1].into(), keep_for: UNSAVED_FOR, ..Ack::default() };
+        for incarnation in [9, 3, 5] {
+            outbox.handle_ack(replica, &Ack { incarnation, ..receipt.clone() }, now);
+        }
+    };
+    REPLICAS.into_iter().for_each(|replica| pay(&mut outbox, replica));
+    outbox.handle_up("a");
+    outbox.enforce_bounds(now);
+    assert_eq!(resent(&mut outbox, now), [1, 2, 3]);
+    outbox.handle_up("b");
+    pay(&mut outbox, "a");
+    assert_eq!(["a", "b"].map(|replica| outbox.owes_earlier_to_others_only(replica, 0)), [true, false]);
+}
+
 /// An outbox with a shelf, which gets a delta of this size every second.
 struct Busy {
     world: World,

@@ -1,4 +1,4 @@
-//! Minutes that wait for long to be saved, while all three replicas restart.
+//! Minutes that wait for long to be saved, while the replicas restart, pause or are cut off.
 
 use std::num::NonZeroU32;
 
@@ -7,7 +7,7 @@ use floodwall_model::routers::Router;
 use floodwall_wire::query::Status;
 
 use crate::export::{EVERY_MS, Export, Format};
-use crate::rig::Rig;
+use crate::rig::{COLLECTORS, REPLICAS, Rig};
 
 const MINUTE_MS: i64 = 60_000;
 
@@ -23,7 +23,8 @@ async fn assert_saved_whole(rig: &mut Rig, minutes: i64) {
         let part = rig.minute("a", nth).await;
         let records = part.findings.total.records as i64;
         // A record at a second's edge may count next door.
-        assert!(part.saved && (records - MINUTE_MS / EVERY_MS).abs() <= 2, "minute {nth}: {part:?}");
+        assert!(part.saved && !part.superseded, "minute {nth}: {part:?}");
+        assert!((records - MINUTE_MS / EVERY_MS).abs() <= 2, "minute {nth}: {part:?}");
     }
 }
 
@@ -71,4 +72,56 @@ async fn minutes_that_a_slow_router_holds_open_outlast_their_replicas_and_their_
     rig.restart_replicas().await;
     rig.run_until(13 * MINUTE_MS).await;
     assert_saved_whole(&mut rig, 8).await;
+}
+
+/// Each cut begins with the third minute, and ends so many seconds later. The collectors are reached some seconds after the rest.
+async fn assert_whole_after_a_cut(of: &[&str], from: &[&str], seconds: i64) {
+    let minutes = 4 + seconds / 60;
+    let mut rig = start(minutes).await;
+    let pairs =
+        || of.iter().flat_map(|one| from.iter().flat_map(move |other| [(*one, *other), (*other, *one)]));
+    rig.run_until(2 * MINUTE_MS).await;
+    pairs().filter(|(one, other)| one != other).for_each(|(one, other)| rig.world.cut(one, other));
+    rig.run_until(2 * MINUTE_MS + 1000 * seconds).await;
+    rig.world.heal();
+    pairs().filter(|(_, it)| COLLECTORS.contains(it)).for_each(|(one, other)| rig.world.cut(one, other));
+    rig.run_until(2 * MINUTE_MS + 1000 * seconds + 3000).await;
+    rig.world.heal();
+    rig.run_until(minutes * MINUTE_MS - 20_000).await;
+    assert_saved_whole(&mut rig, minutes - 2).await;
+}
+
+const ALL: [&str; 6] = ["a", "b", "c", "x", "y", "controller"];
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_were_each_cut_off_save_what_the_collectors_kept() {
+    for seconds in [70, 190, 600] {
+        assert_whole_after_a_cut(&REPLICAS, &ALL, seconds).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_was_cut_off_as_a_whole_saves_what_the_collectors_kept() {
+    assert_whole_after_a_cut(&REPLICAS, &ALL[3..], 310).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_minute_that_one_replica_had_alone_is_not_superseded_by_the_same_counts() {
+    assert_whole_after_a_cut(&REPLICAS[1..], &ALL, 145).await;
+    assert_whole_after_a_cut(&REPLICAS[1..], &ALL, 250).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_two_replicas_lost_while_the_third_was_paused_is_saved() {
+    let mut rig = start(9).await;
+    rig.run_until(2 * MINUTE_MS).await;
+    rig.world.processor("a").set_paused(true);
+    rig.run_until(2 * MINUTE_MS + 30_000).await;
+    (1..3).for_each(|place| rig.kill_replica(place));
+    rig.run_until(8 * MINUTE_MS).await;
+    rig.world.processor("a").set_paused(false);
+    rig.restart_replica(1).await;
+    rig.restart_replica(2).await;
+    rig.run_until(9 * MINUTE_MS - 20_000).await;
+    assert_saved_whole(&mut rig, 7).await;
 }

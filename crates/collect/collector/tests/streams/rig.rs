@@ -9,7 +9,7 @@ use floodwall_collector::memory::MemorySocket;
 use floodwall_fakes::{World, member};
 use floodwall_model::routers::{ExportKind, Router};
 use floodwall_model::{Action, ClassSet, Epoch, Filter, Limit, Limits, Plan, Plans, Policy, Role, Row, Time};
-use floodwall_node::{Downlink, Event, Monitor, Net, RuleSet};
+use floodwall_node::{Downlink, Env, Event, Monitor, Net, RuleSet};
 use floodwall_sketch::{Breakdown, By, Question, Scope};
 use floodwall_wire::Message;
 use floodwall_wire::dual::{Comparison, Kinships};
@@ -91,6 +91,10 @@ fn part_in(reply: Reply) -> Part {
     }
 }
 
+fn spawn_replica(world: &World, env: Env) -> JoinHandle<()> {
+    tokio::spawn(world.processor(&env.me.name).run(floodwall_aggregator::run(env)))
+}
+
 impl Drop for Rig {
     fn drop(&mut self) {
         self.nodes.iter().for_each(JoinHandle::abort);
@@ -111,7 +115,7 @@ impl Rig {
         controller.publish_rules(RuleSet { version: 1, filters: BTreeMap::new(), ..RuleSet::default() });
         let replicas = REPLICAS.map(|name| world.env(name));
         let monitor = replicas[0].monitor.clone();
-        let mut nodes = Vec::from(replicas.map(|env| tokio::spawn(floodwall_aggregator::run(env))));
+        let mut nodes = Vec::from(replicas.map(|env| spawn_replica(&world, env)));
         let sockets = COLLECTORS.map(|name| {
             let env = world.env(name);
             let socket = MemorySocket::new(env.clock.clone(), 1 << 20);
@@ -273,7 +277,7 @@ impl Rig {
     pub(crate) async fn restart_replica(&mut self, place: usize) {
         self.kill_replica(place);
         sleep(Duration::ZERO).await;
-        self.nodes[place] = tokio::spawn(floodwall_aggregator::run(self.world.env(REPLICAS[place])));
+        self.nodes[place] = spawn_replica(&self.world, self.world.env(REPLICAS[place]));
     }
 
     pub(crate) async fn part(&mut self, replica: &str, second: i64) -> Part {

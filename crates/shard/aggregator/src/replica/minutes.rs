@@ -98,7 +98,7 @@ impl Replica {
         self.outputs.push_back(Output::Rested(minutes));
     }
 
-    fn has_settled(&self, start: Epoch, now: Now) -> bool {
+    pub(super) fn has_settled(&self, start: Epoch, now: Now) -> bool {
         now.time >= Time::start_of(start + 60)
             && !self.windows.ledgers.range(start..start + 60).any(|(_, window)| window.is_pending())
     }
@@ -109,7 +109,7 @@ impl Replica {
         minutes.filter(|start| self.has_copied(*start) && !self.drafted.contains_key(start)).collect()
     }
 
-    /// A sibling's partial minute waits only for slow exporters and replays, and not for this replica to find the time.
+    /// A sibling's partial minute waits only for slow exporters, and not for this replica to find the time.
     pub fn outlook(&self, now: Now) -> Outlook {
         let is_held = |window: &Window| {
             let waits = |lack: &Lack| matches!(lack, Lack::Unclosed(_, Unclosed::Waiting));
@@ -119,11 +119,10 @@ impl Replica {
         held_open.retain(|start| {
             self.windows.ledgers.range(*start..start + 60).any(|(_, window)| is_held(window))
         });
-        held_open.extend(self.earlier_minutes(now).filter(|start| self.awaits_replay(*start, now)));
         let collectors = self.collectors[&self.plans.at(now.time.epoch()).version].iter();
         let kept_from = collectors.map(|id| self.streams.kept_from(*id)).min().unwrap_or(Epoch::MAX);
         let horizon = self.windows.horizon().min(first_horizon(now)).min(kept_from.max(oldest_kept(now)));
-        Outlook { held_open, horizon: horizon.max(self.closed_before) }
+        Outlook { held_open, unripe: self.unripe_minutes(now), horizon: horizon.max(self.closed_before) }
     }
 
     /// Gives up the minutes that went with the shard's disks, once no collector has more to send. The other shards' parts wait for that.
@@ -149,11 +148,12 @@ impl Replica {
         }
     }
 
-    /// A minute stays while it is being replayed, and then until the archive has had it.
+    /// A minute stays while deltas may yet come for it, and then until the archive has had it.
     pub(super) fn forget_old_minutes(&mut self, now: Now) {
         let replayed = self.earlier_minutes(now).find(|start| self.awaits_replay(*start, now));
         let undrafted = self.unsettled_minutes().into_iter().find(|start| self.has_settled(*start, now));
-        let needed_from = replayed.into_iter().chain(undrafted).min().unwrap_or(Epoch::MAX);
+        let needed_from = [replayed, undrafted, self.arrears.needed_from(now.instant)];
+        let needed_from = needed_from.into_iter().flatten().min().unwrap_or(Epoch::MAX);
         let forgotten = self.windows.forget_old(needed_from, now);
         if let Some(start) = forgotten.into_iter().rfind(|start| !self.drafted.contains_key(start)) {
             self.wasted_before = start + 60;

@@ -1,23 +1,26 @@
-//! Getting back what only the replicas' earlier lives had.
+//! Getting the deltas that a replica has missed, or that only its earlier life had. [`crate::arrears`] has the rule.
 //!
-//! Windows are in memory, so a collector keeps each delta until its minute is saved. A replica asks for those deltas only
-//! if it lacks some of a window through which no replica has run. Otherwise it copies a sibling's, which is far less work.
+//! Windows are in memory, so a collector keeps each delta until its minute is saved. A replica asks for those deltas at once if
+//! it lacks some of a window through which no replica has run. Otherwise it first waits for a sibling's copy, which is far less work.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
-use floodwall_model::{Epoch, NodeName};
+use floodwall_model::{Epoch, Instant, NodeName, Role};
+use floodwall_wire::delta::Incarnation;
 use floodwall_wire::query::Status;
 use rangemap::RangeSet;
 
 use super::Replica;
-use crate::streams::{CollectorId, Unclosed};
+use crate::arrears::{CONNECTS_WITHIN, Lacking};
+use crate::streams::{CollectorId, SILENCE, Unclosed};
 use crate::window::{Lack, Window};
 use crate::windows::{first_horizon, oldest_kept};
 use crate::{Now, minute_of};
 
-/// A running collector has reached a new replica by then.
-const CONNECTS_WITHIN: Duration = Duration::from_secs(6);
+/// A window that a sibling has in full has been copied by then.
+const COPIED_WITHIN: Duration = Duration::from_secs(10);
 /// The last parcels of a replay have been counted or left out by then.
 const PARCELS_WAIT: Duration = Duration::from_secs(2);
 /// A minute gives up on a replay that has stood still for this long, as when a collector has lost some of its deltas.
@@ -32,6 +35,11 @@ impl Replica {
     pub fn handle_were_saved(&mut self, minutes: RangeSet<Epoch>) {
         self.were_saved.extend(minutes);
         self.were_saved.remove(minute_of(self.started.time.epoch())..Epoch::MAX);
+    }
+
+    pub fn handle_paid_up(&mut self, collector: &NodeName, incarnation: Incarnation) {
+        let id = self.streams.id(collector);
+        self.streams.handle_paid_up(id, incarnation);
     }
 
     /// The plan's collectors that it does not hear.
@@ -81,7 +89,7 @@ impl Replica {
     pub(super) fn gather_copies(&mut self, now: Now) {
         let all = &self.collectors[&self.plans.at(now.time.epoch()).version];
         let is_needed = !self.is_caught_up()
-            || self.earlier_minutes(now).any(|start| self.unwitnessed(start, now).next().is_some());
+            || self.earlier_minutes(now).any(|start| !self.unwitnessed(start, now).is_empty());
         let may_connect = now.instant - self.started.instant < CONNECTS_WITHIN;
         let lacks_some = all.iter().any(|id| !self.streams.is_current(*id, now.instant));
         let gathering = &mut self.arbiter.gathering;
@@ -108,56 +116,155 @@ impl Replica {
         (minute_of(*self.windows.room(now).start())..=self.started.time.epoch()).step_by(60)
     }
 
-    /// The collectors that should send all that they keep and this replica has not merged.
-    pub(super) fn replays_wanted(&self, now: Now) -> BTreeSet<CollectorId> {
-        self.earlier_minutes(now).flat_map(|start| self.can_mend(start, now)).collect()
+    /// Finds what each unsaved minute lacks, and takes back the drafts that are about to be outdone.
+    pub(super) fn review_arrears(&mut self, now: Now) {
+        let all = &self.collectors[&self.plans.at(now.time.epoch()).version];
+        let mut controllers = self.plans.newest().with_role(Role::Controller);
+        let is_in_touch = now.instant - self.ticked.instant < SILENCE
+            && self.siblings.count_live(now.instant) > 0
+            && (all.iter().any(|id| !self.streams.is_silent(*id, now.instant))
+                || controllers.any(|it| !self.unreached.contains(&it.name)));
+        let owes = |id: &&CollectorId| {
+            self.streams.is_silent(**id, now.instant)
+                || self.streams.keeps_more(**id, now.instant)
+                || self.streams.owes_earlier(**id, now.instant)
+                || self.siblings.owed_from(now.instant).any(|(name, _)| name == self.streams.name(**id))
+        };
+        let debtors = BTreeSet::from_iter(all.iter().filter(owes).copied());
+        let unsaved = (minute_of(*self.windows.room(now).start())..=now.time.epoch())
+            .step_by(60)
+            .filter(|start| !self.saved.contains(start) && self.has_copied(*start));
+        let minutes = BTreeMap::from_iter(unsaved.map(|start| (start, self.lacking(start, &debtors, now))));
+        let starts = Vec::from_iter(minutes.keys().copied());
+        let undrafted = BTreeSet::from_iter(starts.iter().copied().filter(|start| self.is_undrafted(*start)));
+        self.arrears.update(is_in_touch, minutes, |start| undrafted.contains(&start), now.instant);
+        for start in starts {
+            if self.drafted.contains_key(&start)
+                && (self.is_coming(start, now) || !self.has_settled(start, now))
+            {
+                self.drafted.remove(&start);
+            }
+        }
     }
 
-    /// Whether saving a minute now would leave out what a collector is about to send again.
+    /// What a minute lacks of the `debtors`, who are the collectors that may keep anything more.
+    fn lacking(&self, start: Epoch, debtors: &BTreeSet<CollectorId>, now: Now) -> Lacking {
+        if debtors.is_empty() {
+            return Lacking::default();
+        }
+        // For each collector and reason, whether a sibling's copy is past hoping for.
+        let mut lacks = BTreeMap::<_, bool>::new();
+        let (unwitnessed, mut lacking) = (self.unwitnessed(start, now), Lacking::default());
+        for epoch in start..start + 60 {
+            let is_unwitnessed = unwitnessed.contains(&epoch);
+            if let Some(window) = self.windows.ledgers.get(&epoch) {
+                let is_left = is_unwitnessed
+                    || (now.instant - window.changed_at >= COPIED_WITHIN && !window.is_pending());
+                for lack in
+                    window.lacks.iter().filter_map(Lack::of_deltas).filter(|it| debtors.contains(&it.0))
+                {
+                    lacking.has_silent |= lack.1 == Unclosed::Silent;
+                    *lacks.entry(lack).or_default() |= is_left;
+                }
+            } else if is_unwitnessed && self.shard < self.plans.at(epoch).shards {
+                let each = self.collectors_of(start).filter(|id| debtors.contains(id));
+                lacks.extend(each.map(|id| ((id, self.streams.why_unclosed(id, epoch, now.instant)), true)));
+            }
+        }
+        for ((id, why), is_left) in lacks {
+            let name = self.streams.name(id);
+            let is_missed = why == Unclosed::Lost && self.streams.keeps_more(id, now.instant);
+            let is_coming = match why {
+                Unclosed::Waiting => continue,
+                // A replica that is short of time has collectors hold their deltas back.
+                Unclosed::Silent => self.is_short_of_time(now) && !self.unreached.contains(name),
+                _ => is_missed || self.streams.owes_earlier(id, now.instant),
+            };
+            lacking.coming.extend(is_coming.then_some(id));
+            lacking.asked.extend((is_missed && is_left).then_some(id));
+            lacking.is_coming_elsewhere |= why != Unclosed::NotListening
+                && self.siblings.owed_from(now.instant).any(|(owing, from)| owing == name && *from <= start);
+        }
+        lacking
+    }
+
+    /// Whether it holds windows of a minute, and the archive has no draft of them that stands.
+    fn is_undrafted(&self, start: Epoch) -> bool {
+        !self.drafted.contains_key(&start) && self.windows.ledgers.range(start..start + 60).next().is_some()
+    }
+
+    fn changed_at(&self, start: Epoch) -> Option<Instant> {
+        self.windows.ledgers.range(start..start + 60).map(|(_, window)| window.changed_at).max()
+    }
+
+    /// Whether deltas are due for a minute, and have not stood still. It is not the collectors' fault if this replica takes none.
+    fn is_coming(&self, start: Epoch, now: Now) -> bool {
+        self.arrears.coming_since(start).is_some_and(|since| {
+            let moved_at = self.changed_at(start).unwrap_or(since).max(since).max(self.intake.resent_at);
+            self.is_short_of_time(now) || now.instant - moved_at < LONGEST_STANDSTILL
+        })
+    }
+
+    /// See [`floodwall_wire::replica::Beat::owed_from`].
+    pub(super) fn owed_from(&self, now: Now) -> BTreeMap<NodeName, Epoch> {
+        let owed = self.arrears.first_owed(|start| self.is_undrafted(start) || self.is_coming(start, now));
+        owed.into_iter().map(|(id, start)| (self.streams.name(id).clone(), start)).collect()
+    }
+
+    /// See [`floodwall_archive::Outlook::unripe`].
+    pub(super) fn unripe_minutes(&self, now: Now) -> RangeSet<Epoch> {
+        if !self.is_caught_up() || !self.arrears.trusts_silence(now.instant) {
+            return RangeSet::from_iter(Some(Epoch::MIN..Epoch::MAX));
+        }
+        let first = minute_of(*self.windows.room(now).start());
+        let own = (first..=now.time.epoch()).step_by(60).filter(|start| {
+            !self.has_copied(*start) || self.is_undrafted(*start) || self.awaits_replay(*start, now)
+        });
+        // It cannot tell what the minutes lack whose windows are gone.
+        let mut collectors = self.collectors_of(minute_of(now.time.epoch()));
+        let gone = match collectors.any(|id| self.streams.owes_earlier(id, now.instant)) {
+            true => Some(Epoch::MIN),
+            false => self.siblings.owed_from(now.instant).map(|(_, from)| *from).min(),
+        };
+        let held = own.chain(self.arrears.coming_elsewhere()).map(|start| start..start + 60);
+        held.chain(gone.map(|from| from..first).filter(|gone| !gone.is_empty())).collect()
+    }
+
+    /// Whether drafting a minute now would leave out what a collector is about to send.
     pub(super) fn awaits_replay(&self, start: Epoch, now: Now) -> bool {
-        if self.unwitnessed(start, now).next().is_none() {
+        let has_just_come = self.arrears.paid_at(start).is_some_and(|at| now.instant - at < PARCELS_WAIT);
+        has_just_come || self.is_coming(start, now) || self.may_be_replayed(start, now)
+    }
+
+    /// Whether the replay of a minute through which no replica has run may have yet to begin, or to end.
+    fn may_be_replayed(&self, start: Epoch, now: Now) -> bool {
+        if self.unwitnessed(start, now).is_empty() {
             return false;
         }
-        let changes = self.windows.ledgers.range(start..start + 60).map(|(_, window)| window.changed_at);
-        let changed_at = changes.max();
-        let is_moving = now.instant - self.intake.resent_at.max(changed_at.unwrap_or(self.intake.resent_at))
-            < LONGEST_STANDSTILL;
         let may_connect = now.instant - self.started.instant < CONNECTS_WITHIN
             && self.collectors_of(start).any(|id| !self.streams.is_current(id, now.instant))
             || self.arbiter.gathering.is_settling(now.instant);
         // A long replay's minutes are saved one after another, so that they need not all be in memory at once.
         let is_whole = || {
-            changed_at.is_some_and(|at| now.instant - at >= PARCELS_WAIT)
+            self.changed_at(start).is_some_and(|at| now.instant - at >= PARCELS_WAIT)
                 && self
                     .collectors_of(start)
                     .all(|id| !(start..start + 60).any(|it| self.lacks_deltas(id, it, now)))
         };
         let is_ending = now.instant - self.intake.resent_at < PARCELS_WAIT && !is_whole();
-        may_connect || is_ending || (is_moving && self.can_mend(start, now).next().is_some())
+        may_connect || is_ending
     }
 
     /// The seconds of an unsaved minute through which no replica in reach has run.
-    fn unwitnessed(&self, start: Epoch, now: Now) -> impl Iterator<Item = Epoch> + use<> {
+    fn unwitnessed(&self, start: Epoch, now: Now) -> Range<Epoch> {
         let last = self.started.time.epoch().min(self.siblings.first_start(now.instant));
         let is_open = !self.saved.contains(&start) && self.has_copied(start);
         start..if is_open { (start + 60).min(last + 1) } else { start }
     }
 
-    fn can_mend(&self, start: Epoch, now: Now) -> impl Iterator<Item = CollectorId> {
-        let seconds = self.unwitnessed(start, now).filter(|epoch| self.shard < self.plans.at(*epoch).shards);
-        let seconds: Vec<_> = seconds.collect();
-        self.collectors_of(start).filter(move |id| {
-            !seconds.is_empty()
-                && self.streams.keeps_more(*id, now.instant)
-                && seconds.iter().any(|epoch| self.lacks_deltas(*id, *epoch, now))
-        })
-    }
-
     fn lacks_deltas(&self, id: CollectorId, epoch: Epoch, now: Now) -> bool {
         match self.windows.ledgers.get(&epoch) {
-            Some(window) => [Lack::Short(id), Lack::Unclosed(id, Unclosed::Lost)]
-                .iter()
-                .any(|it| window.lacks.contains(it)),
+            Some(window) => window.lacks.iter().any(|lack| lack.of_deltas() == Some((id, Unclosed::Lost))),
             None => self.streams.why_unclosed(id, epoch, now.instant) == Unclosed::Lost,
         }
     }

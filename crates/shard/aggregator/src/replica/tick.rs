@@ -23,6 +23,7 @@ impl Replica {
     pub fn handle_tick(&mut self, now: Now) {
         self.follow_time(now);
         self.judge(Epoch::MIN..=Epoch::MAX, now);
+        self.review_arrears(now);
         self.share_relations();
         self.arbiter.fuller_spares().for_each(|collector| self.detector.count_spare_signs(collector));
         self.metrics.behind.set(self.is_short_of_time(now).into());

@@ -208,6 +208,10 @@ impl Collector {
         self.env.net.broadcast(REPLICAS, &Message::WereSaved(std::iter::once(start..start + 60).collect()));
     }
 
+    pub(crate) fn say_paid_up(&self) {
+        self.env.net.broadcast(REPLICAS, &Message::PaidUp(self.incarnation));
+    }
+
     pub(crate) fn resend_all(&self) {
         self.send_spool(&self.sent);
     }

@@ -150,6 +150,39 @@ async fn counts_that_are_resent_after_a_shards_outage_of_nearly_five_minutes_are
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_minute_waits_for_the_deltas_of_a_collectors_earlier_life() {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(0).await;
+    REPLICAS.into_iter().for_each(|name| shard.kill(name));
+    shard.run(70.0).await;
+    let spool = shard.collectors[0].sent.clone();
+    shard.restart_collector(0);
+    shard.collectors[0].has_earlier = true;
+    REPLICAS.into_iter().for_each(|name| shard.restart(name));
+    shard.run(2.0).await;
+    for (collector, deltas) in [(1, shard.collectors[1].sent.clone()), (0, spool)] {
+        for some in deltas.chunks(200) {
+            shard.collectors[collector].send_spool(some);
+            shard.run(0.02).await;
+        }
+        shard.run(30.0).await;
+    }
+    assert_eq!(packets(&saved(&mut shard, start).await), 60 * BACKGROUND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_minute_does_not_wait_for_deltas_that_only_a_dead_replica_is_owed() {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(50).await;
+    shard.restart_collector(0);
+    shard.collectors[0].has_earlier = true;
+    shard.run(2.0).await;
+    shard.collectors[0].say_paid_up();
+    shard.run(8.0 + 15.0).await;
+    assert_eq!(saved(&mut shard, start).await.status, Status::Partial);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_minute_that_a_step_ahead_skips_is_not_saved() {
     let mut shard = Shard::start().await;
     let start = shard.run_into_next_minute(10).await;

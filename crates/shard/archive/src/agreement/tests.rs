@@ -46,6 +46,7 @@ impl Shard {
                     remembers: true,
                     vouches_for: None,
                     unsettled: false,
+                    is_ripe: true,
                 },
                 disks: vec![None],
             }
@@ -150,6 +151,18 @@ fn a_replica_with_open_windows_holds_the_others_back() {
     assert!(shard.chosen.is_empty());
     shard.nodes[2].agreement.offer(candidate(9));
     shard.run(&[0, 1, 2], 10);
+    assert_eq!(shard.chosen(), [b"9"]);
+}
+
+#[test]
+fn an_unripe_candidate_is_not_proposed_and_holds_no_ripe_one_back() {
+    let mut shard = Shard::new([0, 0, 0]);
+    shard.nodes.iter_mut().for_each(|node| node.voter.is_ripe = false);
+    shard.run(&[0, 1, 2], 60);
+    assert!(shard.chosen.is_empty());
+    shard.nodes[2].agreement.offer(candidate(9));
+    shard.nodes[2].voter.is_ripe = true;
+    shard.run(&[0, 1, 2], 5);
     assert_eq!(shard.chosen(), [b"9"]);
 }
 

@@ -13,6 +13,11 @@ const SURELY_LATER_MS: i64 = 1000;
 /// The most minutes that are held against the plans in one step.
 const MAX_CHECKED: usize = 16;
 
+/// A version that is better only in its status shows no data that the saved one lacks.
+fn has_more(version: Merit, saved: Merit) -> bool {
+    saved < version && (saved.packets, saved.records) != (version.packets, version.records)
+}
+
 impl Keeper {
     pub(super) fn handle_late(&mut self, late: &Late) {
         let &Late { minute, ref collector, read_at, ref deltas, is_past_keeping } = late;
@@ -36,7 +41,8 @@ impl Keeper {
     pub(super) fn check_against_draft(&mut self, draft: &Draft) {
         let (start, merit) = (draft.start, draft.merit());
         let is_recount = self.saved_early.contains(&start) && draft.absent.is_none() && merit.packets > 0;
-        if is_recount || self.read(start, Store::read).is_some_and(|(_, saved)| saved.merit < merit) {
+        if is_recount || self.read(start, Store::read).is_some_and(|(_, saved)| has_more(merit, saved.merit))
+        {
             self.supersede(vec![start]);
         }
     }
@@ -49,7 +55,7 @@ impl Keeper {
 
     /// `own` is the merit of what this replica had for it.
     pub(super) fn check_newly_saved(&mut self, start: Epoch, saved: Minute, own: Option<Merit>) {
-        if Some(saved.merit) < own
+        if own.is_some_and(|own| has_more(own, saved.merit))
             || saved.notes.is_some_and(|notes| notes.basis.is_outdated(self.plans.newest()))
         {
             self.supersede(vec![start]);
