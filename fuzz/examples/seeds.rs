@@ -58,7 +58,7 @@ fn main() {
         sources: Default::default(),
     };
     let messages = [
-        Message::Replica(Exchange::Beat(beat)),
+        Message::Replica(Exchange::Beat(beat.into())),
         Message::Replica(Exchange::Window(START.epoch(), Some((copy, sketch.clone()).into()))),
         Message::Delta(delta(sketch.clone()).into()),
         Message::Delta(delta(sketch).into()),

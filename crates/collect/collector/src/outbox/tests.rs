@@ -126,7 +126,7 @@ fn earlier_lives_are_resent_oldest_first_however_old_and_a_replica_is_told_when_
         );
     }
     let pay = |outbox: &mut Outbox, replica| {
-        let receipt = Ack { merged: [0..1].into(), keep_for: UNSAVED_FOR, ..Ack::default() };
+        let receipt = Ack { merged: [only(0)].into(), keep_for: UNSAVED_FOR, ..Ack::default() };
         for incarnation in [9, 3, 5] {
             outbox.handle_ack(replica, &Ack { incarnation, ..receipt.clone() }, now);
         }

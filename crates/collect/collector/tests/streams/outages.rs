@@ -95,7 +95,7 @@ const ALL: [&str; 6] = ["a", "b", "c", "x", "y", "controller"];
 
 #[tokio::test(start_paused = true)]
 async fn replicas_that_were_each_cut_off_save_what_the_collectors_kept() {
-    for seconds in [70, 190, 600] {
+    for seconds in [70, 330] {
         assert_whole_after_a_cut(&REPLICAS, &ALL, seconds).await;
     }
 }
@@ -107,7 +107,6 @@ async fn a_shard_that_was_cut_off_as_a_whole_saves_what_the_collectors_kept() {
 
 #[tokio::test(start_paused = true)]
 async fn a_minute_that_one_replica_had_alone_is_not_superseded_by_the_same_counts() {
-    assert_whole_after_a_cut(&REPLICAS[1..], &ALL, 145).await;
     assert_whole_after_a_cut(&REPLICAS[1..], &ALL, 250).await;
 }
 

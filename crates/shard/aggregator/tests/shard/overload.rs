@@ -138,7 +138,7 @@ impl Rig {
                 delta if self.cut.contains(&delta.sequence) => self.lost.push(delta),
                 delta => self.replica.handle_delta(&"x".into(), delta, now),
             }
-            self.replica.handle_sibling(&self.sibling.into(), Exchange::Beat(self.beat()), now);
+            self.replica.handle_sibling(&self.sibling.into(), Exchange::Beat(self.beat().into()), now);
             self.replica.handle_tick(now);
             for snapshot in self.replica.poll_summaries(now) {
                 snapshot.sum();
@@ -284,7 +284,7 @@ fn leaves_rows(unreached: &[&str], is_connected_itself: bool, after_ms: i64) -> 
     rig.run_to(5_000);
     let unreached = unreached.iter().map(|name| (*name).into()).collect();
     let beat = Beat { is_late: true, unreached, ..rig.beat() };
-    rig.replica.handle_sibling(&"b".into(), Exchange::Beat(beat), at(5_000));
+    rig.replica.handle_sibling(&"b".into(), Exchange::Beat(beat.into()), at(5_000));
     rig.replica.set_connected(|_| Vec::from_iter(is_connected_itself.then(|| "x".into())));
     rig.replica.set_rationed(true);
     let now = at(5_000 + after_ms);
@@ -372,7 +372,7 @@ fn a_window_that_is_better_only_on_a_sibling_that_is_catching_up_is_not_fetched_
             revised: false,
         };
         let windows = packets.map(|packets| (START - 1, Some(standing(packets)))).into_iter().collect();
-        Exchange::Beat(Beat {
+        Exchange::Beat(Box::new(Beat {
             remembers_from: 0,
             caught_up,
             silent: Vec::new(),
@@ -380,7 +380,7 @@ fn a_window_that_is_better_only_on_a_sibling_that_is_catching_up_is_not_fetched_
             complete: Default::default(),
             replicated: Default::default(),
             ..Beat::default()
-        })
+        }))
     };
     for (name, beat) in [
         ("b", beat(false, None)),
