@@ -8,4 +8,6 @@
 
 **Fix.** Such a route, and one that has not left a confederation, has the sending router's AS as its origin. That claims only addresses that are nobody else's. [The decision](../what-a-bgp-sync-may-conclude.md) says why.
 
+**Still open.** A route that yields keeps no row either, so a /24 goes if it is announced only as a /23 inside another customer's /16. Judging absences by every matching route mended that in a trial. `regressions/ops/own_route_inside_another_row_keeps_nothing.py` shows it.
+
 **Test.** `the_carriers_own_as_claims_only_what_is_nobody_elses`, and `regressions/ops/own_prefixes_match_no_origin.py`.
