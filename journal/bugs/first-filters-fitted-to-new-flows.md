@@ -18,6 +18,6 @@
 
 Those are five sizes of flow with 40 seeds each, with and without a service. The two that remain have flows of six samples.
 
-On an idle machine, `--preset storm` had 416 late victims with 0.8.0. With this and the other changes it had none in five runs, and the longest took 2.7 s in the four that reported it. One more run failed while its host withheld a quarter of the processor time. In two runs of trial builds, the benchmark saw most rules at too few edges. Its sweeps take a failed listing for an empty one, but that was not shown to be the cause.
+On an idle machine, `--preset storm` had 416 late victims with 0.8.0. With this and the other changes it had none in six runs, and the longest took 2.7 s in the four that reported it. One more run failed while its host withheld a quarter of the processor time. In two runs of trial builds, the benchmark saw most rules at too few edges. Its sweeps take a failed listing for an empty one, but that was not shown to be the cause.
 
 **Test.** `a_flood_whose_every_record_is_a_new_flow_gets_a_first_filter_that_stops_the_next_flows` fails without it.
