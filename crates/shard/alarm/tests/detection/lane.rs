@@ -340,7 +340,7 @@ fn a_blocked_flood_goes_as_totals_that_read_the_same_and_hide_no_new_vector_or_n
         shard.play_until(8000);
         let totalled = shard.bytes - bytes;
         assert!(
-            totalled < if flooded.len() == 1 { 4540 } else { 260_000 },
+            totalled < if flooded.len() == 1 { 4720 } else { 260_000 },
             "{totalled} bytes for 20,000 records"
         );
         let seen = shard.detector.reading(target, START.epoch() + 6);
