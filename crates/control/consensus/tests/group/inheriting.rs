@@ -25,7 +25,7 @@ async fn upgrade(cluster: &mut Cluster) {
     cluster.stop_all();
     cluster.world.heal();
     for name in cluster.controllers.clone() {
-        let database = cluster.world.env(name).disk.open("raft", 4).await.unwrap();
+        let database = cluster.world.env(name).disk.open("raft", 5).await.unwrap();
         let transaction = database.begin_write().unwrap();
         let mut log = transaction.open_table(TableDefinition::<u64, &[u8]>::new("log")).unwrap();
         for bytes in Vec::from_iter(log.iter().unwrap().map(|row| row.unwrap().1.value().to_vec())) {
