@@ -23,7 +23,7 @@ A backup kept the folder's edits that had never been reloaded, and controllers t
 
 The first fix had `restore` erase the folder's base, so that no files were taken. Three of 34 earlier scripts on restores then failed. The manual's own steps edit the machines before the start, and only a start may retire a collector whose routers are unknown. A reload after a restore was also refused, since nothing had given the folder its base back.
 
-So controllers that have seen a restore begin refuse only files whose rows or policy differ. A later restart takes such files, as it would have before the backup. A backup now has the plan in force as its files, with any edits beside them. Otherwise an operator who has replaced a machine, and must reload with `--force`, would apply the draft too.
+So controllers that have seen a restore begin refuse only files whose rows or policy differ. They go on refusing them at later starts until the files match or a reload has come, since a tester found that a second start applied the draft. A backup now has the plan in force as its files, with any edits beside them. Otherwise an operator who has replaced a machine, and must reload with `--force`, would apply the draft too.
 
 ## A backup's attack records
 

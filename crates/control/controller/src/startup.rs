@@ -100,10 +100,13 @@ pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedText
     let (in_force, own) = (handle.registry(|it| it.newest().cloned()), shared.configured.clone());
     let removal =
         shared.disk.compute(move || LargeRemoval::between(&in_force?.customers, &own.customers)).await;
-    let (restored, own) = (
-        handle.registry(|it| it.newest().cloned()).filter(|_| handle.has_seen_restore()),
-        shared.configured.clone(),
-    );
+    // Files that were passed over as a restore began stay so at later starts, until the operator has settled the matter.
+    let is_unsettled = handle.registry(|it| {
+        it.ignored.contains(me) && it.revision().is_some_and(|it| it.route == Route::Restored)
+    });
+    let is_restoring = is_unsettled || handle.has_seen_restore();
+    let (restored, own) =
+        (handle.registry(|it| it.newest().cloned()).filter(|_| is_restoring), shared.configured.clone());
     let unasked = shared.disk.compute(move || unasked_edit(&*restored?, &own)).await;
     let objection = objection
         .or(unasked)
