@@ -40,6 +40,8 @@ Signs are not handed over. The later part of a flood must therefore be enough fo
 
 Writing every unsaved window at every stop would add a minute of sketches to the time in which floods pass. So in an upgrade a replica writes only those that a silent collector has fed. At any other orderly stop it writes all that have settled, since the collectors may return late.
 
+That [lost counts at first](bugs/stored-windows-dropped-parcels.md). Under dual export only complete windows are now written.
+
 ## Dual export
 
 Every change from one copy to the other loses up to 200 ms. Restarted replicas counted whichever copy was resent first, and each life of a collector gave its copies another rank. Parcels now wait until every collector has been heard, for six seconds at most, and then defer to the preferred copy while resends last. Only the newest life sets the rank. Blocks do not wait for any of that.

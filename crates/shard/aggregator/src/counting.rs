@@ -155,11 +155,8 @@ impl Counting<'_> {
     fn count_sums(&mut self, Sums { stream, sequence, read_at, folded, sketches, .. }: Sums, now: Now) {
         for sketch in sketches {
             let sources = folded.iter().map(|folded| folded.source).collect();
-            self.count(
-                Delivered { stream, sequence: Some(sequence), sources, sketch, translated: None },
-                (sequence, read_at),
-                now,
-            );
+            let sum = Delivered { stream, sequence, is_parcel: false, sources, sketch, translated: None };
+            self.count(sum, read_at, now);
         }
     }
 
@@ -171,7 +168,7 @@ impl Counting<'_> {
         }
     }
 
-    fn count(&mut self, delivered: Delivered, (sequence, read_at): (u64, Time), now: Now) {
+    fn count(&mut self, delivered: Delivered, read_at: Time, now: Now) {
         let (epochs, room) =
             (delivered.sketch.epochs.clone(), self.windows.clip(&(Epoch::MIN..Epoch::MAX), now));
         if !delivered.sketch.is_sound() || epochs.end > room.end {
@@ -186,7 +183,10 @@ impl Counting<'_> {
         if epochs.start < end && delivered.sketch.carried() != Count::ZERO {
             for minute in (minute_of(epochs.start)..end).step_by(60) {
                 let (newest, deltas) = self.intake.late.entry((minute, delivered.stream.0)).or_default();
-                deltas.entry(delivered.stream.1).or_default().insert(sequence..sequence + 1);
+                deltas
+                    .entry(delivered.stream.1)
+                    .or_default()
+                    .insert(delivered.sequence..delivered.sequence + 1);
                 *newest = read_at.max(*newest);
             }
         }
@@ -199,17 +199,16 @@ impl Counting<'_> {
             match ruling {
                 Ruling::Count(Delivery { stream, sequence, read_at, parcel }) => {
                     for sketch in parcel.sketches {
-                        self.count(
-                            Delivered {
-                                stream,
-                                sequence: None,
-                                sources: Vec::new(),
-                                sketch,
-                                translated: None,
-                            },
-                            (sequence, read_at),
-                            now,
-                        );
+                        let sources = vec![parcel.source];
+                        let part = Delivered {
+                            stream,
+                            sequence,
+                            is_parcel: true,
+                            sources,
+                            sketch,
+                            translated: None,
+                        };
+                        self.count(part, read_at, now);
                     }
                 }
                 Ruling::LeaveOut(Delivery { stream, parcel, .. }) => {

@@ -16,9 +16,11 @@ use crate::windows::Fit;
 /// A sketch, and where it came from.
 pub(crate) struct Delivered {
     pub(crate) stream: StreamId,
-    /// Its delta's. `None` for a parcel's sketch, which a replica that has the delta need not have counted.
-    pub(crate) sequence: Option<u64>,
-    /// Those that may be summed in it, unless it is a parcel's.
+    /// Its delta's.
+    pub(crate) sequence: u64,
+    /// A replica that has a parcel's delta need not have counted the parcel.
+    pub(crate) is_parcel: bool,
+    /// Those that may be summed in it.
     pub(crate) sources: Vec<Source>,
     pub(crate) sketch: Sketch,
     /// Set if that is what one window takes of a sketch under another plan.

@@ -73,13 +73,19 @@ impl Replica {
 
     /// For a replica that stops: the unsaved windows that a collector which is away has fed. If the collectors `may_stop` too,
     /// and not return in time, that is every settled one as well. Each has its version.
+    ///
+    /// Among copies of dual export, a stored window could not tell what it has from what it lacks. So there it keeps only whole ones.
     pub(crate) fn windows_to_leave(&self, may_stop: bool, now: Now) -> impl Iterator<Item = (Epoch, u64)> {
+        let has_copies = self.arbiter.may_have_copies();
         let is_wanted = move |(epoch, window): &(&Epoch, &Window)| {
             let mut feeders = window.contributions.iter().map(|((id, _), _)| *id);
             let is_orphan = feeders.any(|id| self.streams.is_silent(id, now.instant));
             let is_settled = window.is_agreed() || (window.status == Status::Partial && !window.is_pending());
-            // A stored window that is complete counts as agreed.
-            let is_safe = is_settled || window.status != Status::Complete;
+            let is_safe = match window.status {
+                // A stored window that is complete counts as agreed.
+                Status::Complete => is_settled,
+                _ => !has_copies && !window.has_chosen() && window.contributions.iter().next().is_some(),
+            };
             self.may_save(**epoch, now) && is_safe && (is_orphan || (may_stop && is_settled))
         };
         self.windows.ledgers.iter().filter(is_wanted).map(|(epoch, window)| (*epoch, window.version))

@@ -64,6 +64,39 @@ async fn a_replica_does_not_add_one_collectors_copy_to_a_siblings_window_that_ha
     assert_eq!(packets(&shard.part("a", window_of(epoch)).await), BACKGROUND / 2);
 }
 
+#[tokio::test(start_paused = true)]
+async fn windows_that_were_unfinished_at_an_orderly_restart_count_the_parcels_that_come_later_once() {
+    for (copies, background) in [(1, BACKGROUND), (2, BACKGROUND / 2)] {
+        let mut shard = Shard::start().await;
+        shard.collectors.iter_mut().for_each(|collector| collector.wait = 11);
+        shard.collectors[..copies].iter_mut().for_each(|collector| collector.sources = vec![1]);
+        shard.run(15.0).await;
+        let epoch = shard.epoch() - 3;
+        shard.collectors.iter_mut().for_each(|collector| collector.reaches.clear());
+        for collector in &mut shard.collectors[..copies] {
+            collector.add(victim().addr(), Time::start_of(epoch), 1000);
+        }
+        shard.run(5.0).await;
+        for replica in REPLICAS {
+            shard.stop(replica).await;
+        }
+        REPLICAS.into_iter().for_each(|replica| shard.restart(replica));
+        shard.run(0.5).await;
+        for collector in &mut shard.collectors {
+            collector.reaches = REPLICAS.to_vec();
+            collector.resend_all();
+        }
+        shard.run(15.0).await;
+        for (epoch, late) in [(epoch, 1000), (epoch + 5, 0)] {
+            assert_eq!(
+                packets(&shard.part("a", window_of(epoch)).await),
+                background + late,
+                "{copies} copies"
+            );
+        }
+    }
+}
+
 async fn with_two_copies() -> Shard {
     let mut shard = Shard::start().await;
     shard.collectors.iter_mut().for_each(|collector| (collector.sources, collector.wait) = (vec![1], 11));
