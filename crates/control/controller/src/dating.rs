@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_consensus::Unavailable;
-use floodwall_model::{Epoch, Instant, Plan, Plans, Time};
+use floodwall_model::{Epoch, Instant, Plan, Plans, Role, Time};
 use floodwall_node::NodeHealth;
 use floodwall_wire::link::Undated;
 use serde::{Deserialize, Serialize};
@@ -263,7 +263,12 @@ impl Handle {
         });
         drop(timeout(DATED_WITHIN, dated).await);
         let from = date.ok_or(Unavailable::Interrupted)?.max(revision.from);
-        if revision.changed {
+        // A plan that replaces the controllers' keys cuts them off from one another, so nobody could confirm it.
+        let keeps_controllers = self.registry(|it| it.plans.clone()).is_some_and(|plans| {
+            let [was, is] = [plans.at(self.now().epoch()), plans.newest()];
+            was.with_role(Role::Controller).eq(is.with_role(Role::Controller))
+        });
+        if revision.changed && keeps_controllers {
             self.await_followers(Duration::ZERO).await?;
         }
         Ok(Reloaded { from, ..revision })
