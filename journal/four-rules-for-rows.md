@@ -62,7 +62,7 @@ A rule let go of addresses at the commit, and their new limits came six seconds 
 
 In the tester's case the gap fell from 6 s to 0.4 s. A change of policy, an operator's order and a cover still follow a plan at its commit. A flood that its filter hides from the export has a new flood's deadline too, even under the same owner.
 
-Two more faults were in what a rule means. It spared another customer's row whole, with its own customer's rows inside that, so now the narrowest row decides for each address. And a rule on a row that had gone was held only by the limit of the whole row around it, so now it has that of its subnet.
+Two more faults were in what a rule means. It spared another customer's row whole, with its own customer's rows inside that, so now the narrowest row decides for each address. And a rule on a row that had gone was held only by the limit of the whole row around it, so now it has those of every target around it.
 
 ## The test
 

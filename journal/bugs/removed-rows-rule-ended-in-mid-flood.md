@@ -6,6 +6,6 @@
 
 **Cause.** A range that is no target of its row was held to the limit of the whole row.
 
-**Fix.** It has the limits of the narrowest target around it, which here is its subnet.
+**Fix.** It has the limits of all the targets around it, and so has a rule whose own level has lost its limit. The first fix took only the narrowest target's, and a tester showed that this left no limit in a row that has only `prefix_pps`.
 
-**Test.** `the_rule_on_a_row_that_has_gone_is_held_by_the_limit_of_its_subnet`, and `regressions/rows/removed_row_ends_its_rule_in_mid_flood.py`.
+**Test.** the two tests named `the_rule_on_a_row_that_has_gone_is_held`, `regressions/rows/widened_row_ends_its_rule_in_mid_flood.py` and `regressions/rows/removed_row_ends_its_rule_in_mid_flood.py`.

@@ -39,7 +39,7 @@ impl Row {
     }
 
     /// The limit on one of this row's targets. A narrow row is its own subnet, and perhaps its own host;
-    /// then each of those limits applies to it. Any other range, such as a former row, has those of the narrowest target around it.
+    /// then each of those limits applies to it. Any other range, such as a former row, has those of the targets around it.
     pub fn limit(&self, target: IpNet) -> Limit {
         self.tightest(target, Limits::at)
     }
@@ -57,10 +57,24 @@ impl Row {
     }
 
     fn tightest(&self, target: IpNet, limit: fn(&Limits, Level) -> Limit) -> Limit {
-        let around = Level::ALL.map(|level| self.target(level, target.addr()));
-        let judged = around.into_iter().find(|it| it.contains(&target)).unwrap_or(self.prefix);
-        let levels = Level::ALL.into_iter().zip(around).filter(|(_, it)| *it == judged);
-        levels.map(|(level, _)| limit(&self.limits, level)).fold(Limit::NONE, Limit::tighter)
+        let own = Level::ALL.into_iter().filter(|level| self.target(*level, target.addr()) == target);
+        let own = own.map(|level| limit(&self.limits, level)).reduce(Limit::tighter);
+        own.unwrap_or_else(|| self.tightest_around(target, limit))
+    }
+
+    /// The least traffic to a range that is by itself over a chosen limit, of its own or of a target around it.
+    pub fn chosen_around(&self, target: IpNet) -> Limit {
+        self.tightest_around(target, Limits::chosen)
+    }
+
+    fn tightest_around(&self, target: IpNet, limit: fn(&Limits, Level) -> Limit) -> Limit {
+        let holds =
+            |level: &Level| *level == Level::Prefix || self.target(*level, target.addr()).contains(&target);
+        Level::ALL
+            .into_iter()
+            .filter(holds)
+            .map(|level| limit(&self.limits, level))
+            .fold(Limit::NONE, Limit::tighter)
     }
 }
 

@@ -113,6 +113,10 @@ impl Ledger {
             let rule = Rule::new(filter, row.customer.clone(), origin, at);
             return Ok(self.start_by_hand(Rule { orders, ..rule }));
         };
+        // It has been waiting for its plan's second, and orders go by the newest plan.
+        if rule.customer != row.customer {
+            self.change(target, at, Change::Reassigned, |rule| rule.customer.clone_from(&row.customer));
+        }
         if rule.origin == Origin::Cover {
             self.notes_mut(target).was_cover = true;
         }

@@ -114,7 +114,9 @@ fn ceilings(rule: &Rule, notes: &Notes, plan: &Plan) -> Vec<Ceiling> {
         Some(_) if rule.is_alert() => row.limit(target),
         Some(crossed) if !is_by_chosen && row.limit(target) != Limit::NONE => crossed.limit,
         _ if rule.crossed.is_empty() => row.limit(target),
-        _ => Limit::NONE,
+        // It has lost the limit that it crossed. Its flood would get a wider rule at once, if that is over one.
+        Some(_) => row.chosen_around(target),
+        None => Limit::NONE,
     };
     let is_host = target.prefix_len() == target.max_prefix_len();
     [overall(limit, None)].into_iter().chain(by_class(None).filter(|_| is_host)).collect()

@@ -1,6 +1,6 @@
 //! What a change of rows makes of the rules in force.
 
-use floodwall_model::{Abilities, Class, ClassSet, Escalation, Mitigation, Row, Time};
+use floodwall_model::{Abilities, Class, ClassSet, Escalation, Limits, Mitigation, Row, Time};
 use floodwall_rules::{Block, Command, Measure};
 
 use crate::rig::*;
@@ -66,4 +66,28 @@ fn a_forced_blackhole_passes_only_to_an_owner_that_has_opted_in() {
         rig.change_rows(&[Row { escalation, ..row("cole", "10.0.0.0/26") }], &[]);
         assert_eq!(rig.targets().len(), usize::from(stands));
     }
+}
+
+#[test]
+fn the_rule_on_a_row_that_has_gone_is_held_by_the_only_limit_around_it() {
+    for former in ["10.0.5.0/25", SUBNET, "10.0.5.7/32"] {
+        let mut rig = Rig::new();
+        let limits = Limits { prefix: limit(LIMIT), ..Limits::NONE };
+        let rows = ["10.0.0.0/16", former].map(|it| Row { limits: limits.clone(), ..row("acme", it) });
+        rig.replan(|plan| plan.customers = rows.to_vec().into());
+        rig.flood(former, Class::Udp);
+        rig.change_rows(&[], &[former]);
+        rig.pass(100, &Second::seen(&[(Class::Udp, 5 * LIMIT)]));
+        assert_eq!(rig.targets(), [former]);
+    }
+}
+
+#[test]
+fn a_rule_that_gets_an_order_while_it_waits_for_a_plan_goes_to_that_plans_owner() {
+    let mut rig = carpet(VICTIM);
+    rig.change_rows(&[], &["10.0.0.0/16"]);
+    let from = rig.change_rows(&[row("cole", "10.0.0.0/16")], &[]);
+    rig.apply(block(VICTIM)).unwrap();
+    reach(&mut rig, from);
+    assert_eq!(rig.rule(VICTIM).customer, "cole");
 }
