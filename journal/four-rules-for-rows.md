@@ -67,3 +67,7 @@ Two more faults were in what a rule means. It spared another customer's row whol
 ## The test
 
 `changing_rows/twins.rs` in the simulator plays each seed twice under the same faults, once with five changes a second to other rows. One seed in four has a shard down for over five minutes.
+
+Its seed 101 shows a fault that is still open. A shard that hears no controller cannot tell whether they have stopped, or have changed the plan without it. It must save its minutes in the first case, so it saves them under the former owners in the second. It marks them as superseded once it learns, but a former owner's token is still shown them.
+
+The wait for a majority at first failed the reload that replaces the controllers' keys, since that plan cuts them off from one another. Such a plan is not waited for.

@@ -247,3 +247,10 @@ fn rows_that_no_change_touches_get_the_same_counts_statuses_and_blocks() {
     let failed = Vec::from_iter(seeds.filter(|seed| std::panic::catch_unwind(|| compare(*seed)).is_err()));
     assert_eq!(failed, [0; 0]);
 }
+
+/// The minute is marked as superseded, but its former owner's token still shows it.
+#[test]
+#[should_panic(expected = "Customer(")]
+fn known_issue_a_shard_that_hears_no_controller_saves_a_minute_under_its_true_owners() {
+    compare(101);
+}
