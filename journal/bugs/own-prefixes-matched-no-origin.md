@@ -6,8 +6,6 @@
 
 **Cause.** A route with an empty path had no origin.
 
-**Fix.** Such a route, and one that has not left a confederation, has the sending router's AS as its origin. That claims only addresses that are nobody else's. [The decision](../what-a-bgp-sync-may-conclude.md) says why.
+**Fix.** Such a route, and one that has not left a confederation, has the sending router's AS as its origin. That claims only addresses that are nobody else's. [The decision](../what-a-bgp-sync-may-conclude.md) says why. Our first version let a route that yields keep no row either, so a /24 went if its /23 lay in another customer's /16. Such a route now keeps its customer's rows.
 
-**Still open.** A route that yields keeps no row either, so a /24 goes if it is announced only as a /23 inside another customer's /16. Judging absences by every matching route mended that in a trial. `regressions/ops/own_route_inside_another_row_keeps_nothing.py` shows it.
-
-**Test.** `the_carriers_own_as_claims_only_what_is_nobody_elses`, and `regressions/ops/own_prefixes_match_no_origin.py`.
+**Test.** `the_carriers_own_as_claims_only_what_is_nobody_elses`, `regressions/ops/own_prefixes_match_no_origin.py` and `own_route_inside_another_row_keeps_nothing.py`.

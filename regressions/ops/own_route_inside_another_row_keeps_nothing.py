@@ -15,6 +15,6 @@ with Cluster("customer,prefix,host_pps,origin_as\nservices,*,200k,64500\nservice
     need(Bird(cluster, 8, {route: ""}).is_up, 30, "the session")
     need(lambda: route in gobgp("global", "rib"), 10, "the route")
     sync = follow(cluster, "--keep-missing", "6s")
-    wait_for(lambda: owners(cluster) != wanted, 60, every=0.5)
+    time.sleep(16)
     print(sync.log())
     finish(owners(cluster) == wanted, f"the rows are {owners(cluster)}")

@@ -52,16 +52,17 @@ fn round(args: &Args, api: SocketAddr, warnings: &mut BTreeSet<String>) -> Resul
     warnings.extend(claims.faults.drain(..));
     ensure!(!claims.is_empty(), "no * row of the plan in force has a `community` or an `origin_as`");
     let peers = look(api, &mut claims).with_context(|| format!("the feed at {api}"))?;
-    let (followed, announced) = (std::mem::take(&mut claims.customers), claims.into_announced(&rows));
+    let matching = claims.all_matching();
 
     let missing = rows.iter().filter(|(row, customer)| {
-        followed.contains(customer.as_str()) && !is_announced(&announced, **row, customer)
+        claims.customers.contains(customer.as_str()) && !is_announced(&matching, **row, customer)
     });
     // Trouble with the record of absences holds up only removals.
     let (gone, mut outcome) = match overdue(args, missing, &peers, warnings) {
         Ok(gone) => (gone, Ok(())),
         Err(error) => (BTreeSet::new(), Err(error)),
     };
+    let announced = claims.into_announced(&rows);
     let mut difference = |gone: &BTreeSet<IpNet>| {
         let difference = Difference::between(&rows, gone, &announced);
         let conflicts = difference.conflicts.iter();

@@ -62,6 +62,11 @@ impl<'a> Claims<'a> {
         }
     }
 
+    /// Every route that matches, which is enough to keep a row that its customer has.
+    pub(super) fn all_matching(&self) -> Announced<'a> {
+        self.matched.iter().chain(&self.own).copied().collect()
+    }
+
     /// A carrier also originates routes on behalf of its customers, and to divert their traffic. So its own AS gives no claim
     /// where the nearest row or matching route is somebody else's.
     pub(super) fn into_announced(self, rows: &BTreeMap<IpNet, String>) -> Announced<'a> {
@@ -109,6 +114,15 @@ mod tests {
             owners(claims, &[], &[("10.0.0.0/8", "1:1"), ("11.0.0.0/8", "1:2")]),
             "10.0.0.0/8=a 11.0.0.0/8=b"
         );
+    }
+
+    #[test]
+    fn a_route_that_yields_to_another_customer_still_keeps_the_rows_inside_it() {
+        let defaults = defaults(&[["own", "origin_as", "7"]]);
+        let (mut claims, prefix) = (Claims::read(&defaults), "10.0.0.0/22".parse().unwrap());
+        claims.handle_route(&Announcement { prefix, origin: Some(Origin::Own(7)), communities: Vec::new() });
+        assert_eq!(claims.all_matching(), [(prefix, "own")].into());
+        assert_eq!(owners(claims, &[("10.0.0.0/8", "a"), ("10.0.1.0/24", "own")], &[]), "");
     }
 
     #[test]
