@@ -16,7 +16,9 @@ const LATE: Epoch = 6;
 const LOADS: [f64; 2] = [0.85, 1.15];
 /// A node or router that returns has caught up within this many seconds, and is missed within as many.
 const RECOVERY: Epoch = 7;
-const SHORT_GAP_MS: i64 = 12_000;
+const SHORT_GAP_MS: i64 = 10_000;
+/// The last drops of a second are posted in the next, and reported as that ends.
+const REPORTED: Epoch = 1;
 
 struct Case<'a> {
     siege: &'a Siege,
@@ -153,8 +155,7 @@ impl Case<'_> {
         let first_flood = self.rule.detected_at.epoch() + 4;
         let is_lost = |(healed, trouble): &(Epoch, &Trouble)| {
             (!matches!(trouble, Trouble::CutOff(_)) || *healed >= ended_in)
-                && (!self.silences_flood(trouble, first_flood)
-                    || self.is_allowed_for(trouble, [first_flood, epoch, ended_in]))
+                && (!self.silences_flood(trouble, first_flood) || self.is_allowed_for(epoch, ended_in))
         };
         let (lost, is_of_use): (Vec<_>, _) =
             (self.troubles_in(epoch).filter(is_lost).collect(), self.is_of_use(epoch));
@@ -169,16 +170,29 @@ impl Case<'_> {
         self.load(epoch, |it| self.is_judged(it) && Self::hides(trouble, it)) > 0.5
     }
 
-    /// Whether a trouble was a short gap that was over before the rule ended, and its share of the first flood leaves a second under
-    /// the limit. That restarts no count, so a pulse that passes wholly in it cannot be known.
-    fn is_allowed_for(&self, trouble: &Trouble, [first_flood, epoch, ended_in]: [Epoch; 3]) -> bool {
-        let mut gaps = self.siege.script.troubles.iter().filter(|(_, it)| std::ptr::eq(it, trouble));
-        let is_short = gaps.all(|(times, _)| {
-            times.end.ms_since(times.start) <= SHORT_GAP_MS && times.end.epoch() < ended_in
-        });
-        let share = self.load(first_flood, |it| self.is_judged(it) && Self::hides(trouble, it));
-        let seen = self.load(epoch, |it| self.is_judged(it) && !Self::hides(trouble, it));
-        is_short && share + seen < 1.0
+    /// Whether the troubles around a second are all short gaps that hold it and were over before the rule ended, and their peak
+    /// shares together leave it under the limit. That restarts no count, so a pulse that passes wholly in them cannot be known.
+    fn is_allowed_for(&self, epoch: Epoch, ended_in: Epoch) -> bool {
+        let all = self.siege.script.troubles.iter();
+        let gaps = Vec::from_iter(
+            all.filter(|(_, it)| self.troubles_in(epoch).any(|(_, near)| std::ptr::eq(it, near))),
+        );
+        let mut load =
+            self.load(epoch, |it| self.is_judged(it) && gaps.iter().all(|(_, gap)| !Self::hides(gap, it)));
+        for (times, gap) in gaps {
+            let unreported = times.start.epoch() - REPORTED..=times.end.epoch();
+            if times.end.ms_since(times.start) > SHORT_GAP_MS
+                || !unreported.contains(&epoch)
+                || *unreported.end() >= ended_in
+            {
+                return false;
+            }
+            let shown = self.rule.detected_at.epoch() - 1..*unreported.start();
+            load += shown
+                .map(|then| self.load(then, |it| self.is_judged(it) && Self::hides(gap, it)))
+                .fold(0.0, f64::max);
+        }
+        load < 1.0
     }
 
     /// Whether a flood would have given the same export and counters, or a fault allows the second to be doubted.
