@@ -21,7 +21,7 @@ A new collector closes no window from before its start, so nothing held those op
 | Let the windows settle, and hold only their minute. | Not built. A minute is promised within 15 s of its last window settling. |
 | Keep a window open while the collector says that a slow router owes flows of it. | Taken. Collectors say that twice a second already, and know the lags from their disks. |
 
-The wait ends three seconds after the router's lag, or after ten seconds without the collector. So behind a flow cache, a dead collector's windows now settle after ten seconds and not two. One test asserted the old behaviour after seven seconds, and now asserts it after eleven.
+The wait ends three seconds after the router's lag, or after ten seconds without the collector. A seed showed that the lag must run on while the collector is silent, or a stall of four seconds holds a window for ten. So behind a flow cache, a dead collector's windows now settle after up to ten seconds and not two. One test asserted the old behaviour after seven seconds, and now asserts it after eleven.
 
 ## The records that a proof needs
 

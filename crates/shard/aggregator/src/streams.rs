@@ -343,11 +343,23 @@ impl Streams {
 
     /// Whether a collector's slow exporters have yet to report on a window, by its last word. That holds through its restart,
     /// though its next life will never close the window.
-    pub(crate) fn is_owed_flows(&self, id: CollectorId, epoch: Epoch, now: Instant) -> bool {
-        let collector = &self.collectors[usize::from(id)];
+    ///
+    /// A silent collector's reading stands still, so there the time since the window's end decides.
+    pub(crate) fn is_owed_flows(
+        &self,
+        id: CollectorId,
+        epoch: Epoch,
+        ends_at: Instant,
+        now: Instant,
+    ) -> bool {
+        let (collector, is_silent) = (&self.collectors[usize::from(id)], self.is_silent(id, now));
         let owes = |it: &Awaited| {
             let is_due = |read_at: Time| read_at.epoch() > epoch + it.lag + OWED_MARGIN;
-            it.lag > 1 && it.from <= epoch && !collector.streams.values().any(|stream| is_due(stream.read_at))
+            let is_past = is_silent && now >= ends_at + Duration::from_secs(it.lag.unsigned_abs()) + SILENCE;
+            it.lag > 1
+                && it.from <= epoch
+                && !is_past
+                && !collector.streams.values().any(|stream| is_due(stream.read_at))
         };
         collector.heard.is_some_and(|[_, last]| now - last < LONG_SILENCE)
             && collector.awaited.iter().any(owes)
