@@ -195,7 +195,7 @@ fn known_issue_a_window_settles_in_time_though_a_collector_dies_twice() {
             (
                 at - 2.251,
                 at + 4.408,
-                Fault::SlowDisk("collector-1".into(), std::time::Duration::from_millis(963)),
+                Fault::SlowDisk("collector-1".into(), std::time::Duration::from_millis(1930)),
             ),
             (at - 1.771, at + 0.296, crash("collector-1", Disk::Intact)),
             (at + dies, at + 8.512, crash("collector-1", Disk::Torn)),
