@@ -48,7 +48,7 @@ A narrower rule does as much: a shard keeps just the entries that the window's o
 
 A window can still be complete if the plans differ only in names, in limits, or by idle rows that have gone. It cannot if a row was added or moved, since the collector never counted that row's traffic. Nor can it if anything was left out, because the bound on every count was reckoned from the larger total. A status is shared by all rows, so this is the one thing that they notice.
 
-Two cases still cost untouched rows some counts, in windows that say so. If a collector has been cut off for so long that its plan is forgotten, a subnet's counter is left out wherever a narrower row lies in it. And if a whole shard and its collectors miss a plan that moves or removes a row, the minutes that it saves meanwhile are not added to the other shards'.
+Two cases still cost untouched rows some counts, in windows that say so. If a collector has been cut off for so long that its plan is forgotten, a subnet's counter is left out wherever a narrower row lies in it. And if a whole shard misses a plan that moves or removes a row, while only some of the collectors do, the minutes that it saves meanwhile are not added to the other shards'.
 
 ## A blocked flood stays filtered
 
@@ -68,6 +68,6 @@ Two more faults were in what a rule means. It spared another customer's row whol
 
 `changing_rows/twins.rs` in the simulator plays each seed twice under the same faults, once with five changes a second to other rows. One seed in four has a shard down for over five minutes.
 
-Its seed 101 shows a fault that is still open. A shard that hears no controller cannot tell whether they have stopped, or have changed the plan without it. It must save its minutes in the first case, so it saves them under the former owners in the second. It marks them as superseded once it learns, but a former owner's token is still shown them.
+Its seed 101 showed what no replica can avoid. A shard that hears no controller cannot tell whether they have stopped, or have changed the plan without it. It must save its minutes in the first case, so it saves them under the former owners in the second, and marks them as superseded once it learns. The token of a customer that lost addresses in the day before is now shown no such minute.
 
 The wait for a majority at first failed the reload that replaces the controllers' keys, since that plan cuts them off from one another. Such a plan is not waited for.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use floodwall_model::{Epoch, Paged, Plan, RowsPrint, newcomers};
+use floodwall_model::{Epoch, Paged, Plan, RowsPrint, newcomers, outermost, touching};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -140,6 +140,22 @@ impl Tenure {
     pub fn lost_since(&self, customer: &str, since: Epoch) -> impl Iterator<Item = IpNet> {
         let lost = self.changes.iter().filter(move |it| it.from > since).flat_map(|it| &it.removed);
         lost.filter(move |(name, _)| name == customer).map(|(_, prefix)| *prefix)
+    }
+
+    /// Whether a customer may have lost addresses in some seconds, with a row of its own or to another's new row inside one.
+    pub fn has_loss(&self, customer: &str, newest: &Plan, seconds: Range<Epoch>) -> bool {
+        let lost = outermost(self.lost_since(customer, seconds.start));
+        let is_inside = |prefix: IpNet| {
+            let mut wider = std::iter::successors(prefix.supernet(), IpNet::supernet);
+            wider.any(|it| newest.customers.rows().get(it).is_some_and(|row| row.customer() == customer))
+                || !touching(&lost, prefix).is_empty()
+        };
+        let loses = |Change { added, removed, .. }: &Change| {
+            removed.iter().any(|(name, _)| name == customer)
+                || added.iter().any(|(name, prefix)| name != customer && is_inside(*prefix))
+        };
+        self.known_from > seconds.start.max(0)
+            || self.changes.iter().any(|it| seconds.start < it.from && it.from < seconds.end && loses(it))
     }
 
     /// The last of some seconds in which a customer may have gained addresses, of a network or of any. That is by a new row of
@@ -313,6 +329,30 @@ mod tests {
         assert_eq!(gain("", 900..1200), Some(1100));
         assert_eq!(gain("10.0.5.7/32", 900..1200), Some(1000));
         assert_eq!((gain("10.0.6.0/24", 900..1200), gain("", 1101..1200)), (None, None));
+    }
+
+    #[test]
+    fn a_customer_loses_addresses_with_a_row_or_to_a_new_one_inside_it() {
+        let plan =
+            |from, rows: &[(&str, &str)]| plan(from, rows.iter().map(|it| (it.0, it.1.parse().unwrap())));
+        let (wide, nested, apart) =
+            (("acme", "10.0.0.0/16"), ("bolt", "10.0.5.0/24"), ("cole", "10.9.0.0/24"));
+        let plans = [
+            plan(0, &[wide]),
+            plan(1000, &[wide, apart]),
+            plan(2000, &[wide, nested, apart]),
+            plan(3000, &[nested, apart]),
+        ];
+        let mut tenure = Tenure::default();
+        for last in 1..plans.len() {
+            tenure.note(&plans[last - 1], &plans[last]);
+            let lost = |name| {
+                Vec::from_iter(
+                    (1..4).filter(|it| tenure.has_loss(name, &plans[last], 1000 * it - 9..1000 * it + 9)),
+                )
+            };
+            assert_eq!((lost("acme"), lost("cole")), (Vec::from_iter(2..=last as Epoch), vec![]));
+        }
     }
 
     #[test]

@@ -34,6 +34,8 @@ pub struct SavedMinute {
     pub rows: BTreeSet<RowsPrint>,
     /// Whose the traffic is, if the subject has a customer's name.
     pub owners: BTreeSet<CustomerId>,
+    /// Data or a plan that it lacks came after it was saved.
+    pub is_superseded: bool,
 }
 
 /// What some of a shard's replicas have said of their minutes.
@@ -208,5 +210,5 @@ fn sum(parts: &[Option<&Point>], is_superseded: bool) -> SavedMinute {
     let precision = counted.iter().map(|part| part.precision).max().unwrap_or_default();
     let rows = counted.iter().flat_map(|part| &part.rows).copied().collect();
     let owners = counted.iter().filter_map(|part| part.owner).collect();
-    SavedMinute { status, by_protocol, precision, rows, owners }
+    SavedMinute { status, by_protocol, precision, rows, owners, is_superseded }
 }

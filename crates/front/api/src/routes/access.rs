@@ -39,6 +39,9 @@ pub struct Holder {
     pub groups: BTreeMap<String, String>,
 }
 
+/// A shard is taken to have been cut off from every controller for no longer than this.
+const CUT_OFF_SECONDS: Epoch = 24 * 3600;
+
 /// Who has made a request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Caller {
@@ -56,6 +59,16 @@ pub struct Caller {
 impl Caller {
     pub(crate) fn new(name: String, role: Privilege, customer: Option<String>) -> Self {
         Self { name, role, customer, held: Holding::default() }
+    }
+
+    /// Whether its customer lost addresses shortly before the end of a minute. A shard that heard no controller then has saved
+    /// their traffic under that name, and can only mark the minute as superseded.
+    pub(crate) fn had_just_lost(&self, api: &Api, start: Epoch) -> bool {
+        let seconds = start - CUT_OFF_SECONDS..start + 60;
+        self.customer.as_ref().is_some_and(|name| {
+            api.controller
+                .registry(|it| it.dated().is_none_or(|plan| it.tenure().has_loss(name, plan, seconds)))
+        })
     }
 
     pub(crate) fn tenant(&self) -> Option<Tenant> {

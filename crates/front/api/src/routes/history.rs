@@ -163,7 +163,10 @@ pub(super) async fn minutes(
     for row in inner {
         add_minutes(&mut minutes, api.traffic.minutes(&row, epochs.clone(), ROWS_A_QUESTION).await?);
     }
-    minutes.retain(|start, minute| caller.held.has_minute(*start, &minute.owners));
+    minutes.retain(|start, minute| {
+        caller.held.has_minute(*start, &minute.owners)
+            && !(minute.is_superseded && caller.had_just_lost(&api, *start))
+    });
     let uncounted = owned::uncounted(&api, subject.clone(), &minutes).await?;
     let baseline_of = match &subject {
         _ if !query.baseline => None,
@@ -216,6 +219,7 @@ fn add_minutes(sum: &mut BTreeMap<Epoch, SavedMinute>, more: BTreeMap<Epoch, Sav
         let Some(other) = more.get(epoch) else { return false };
         minute.by_protocol = std::array::from_fn(|it| minute.by_protocol[it] + other.by_protocol[it]);
         minute.owners.extend(&other.owners);
+        minute.is_superseded |= other.is_superseded;
         if other.status != Status::Complete {
             minute.status = other.status;
         }
@@ -347,6 +351,7 @@ mod tests {
     #[test]
     fn a_minute_that_may_be_the_neighbours_traffic_is_a_gap_and_an_upper_bound_is_marked() {
         let minute = |precision| SavedMinute {
+            is_superseded: false,
             status: Status::Complete,
             by_protocol: [Count { packets: 60, ..Count::ZERO }; 6],
             precision,

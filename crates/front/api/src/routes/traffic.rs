@@ -114,6 +114,8 @@ pub(super) async fn minute(
     let view = api.traffic.ask(Period::Minute(epoch), &Question::rows(breakdown)).await?;
     if !caller.held.has_minute(epoch, &view.owners) {
         return Err(Error::NotFound("the name was another customer's then".into()));
+    } else if view.superseded && caller.had_just_lost(&api, epoch) {
+        return Err(Error::NotFound("that minute may hold the traffic of another customer".into()));
     }
     let mut report = Report::of_rows(view, api.traffic.now());
     api.traffic.name_links(&mut report.rows, epoch..epoch + 60);

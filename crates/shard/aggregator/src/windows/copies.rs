@@ -112,6 +112,7 @@ impl Windows {
             _ if lacks_nothing_of(own, &theirs) => {
                 for (stream, contribution) in theirs.contributions.iter() {
                     if let Some((sequence, close)) = contribution.close.clone() {
+                        own.note_sent_under(close.plan);
                         own.add_close(*stream, sequence, close, now.instant);
                     }
                 }

@@ -140,11 +140,18 @@ impl Windows {
         })
     }
 
+    /// If every collector had missed the same plans, its counts are among those that the older ones route here. So they can be
+    /// added to those of a shard which had missed them too.
     pub(crate) fn routing(&self, epoch: Epoch) -> Routing {
-        let plans = self.ledgers.get(&epoch).and_then(Window::plans);
-        plans
-            .map(|plans| Routing::of_window(epoch, self.translator.routes.versions(plans)))
-            .unwrap_or_default()
+        let (routes, Some(window)) = (&self.translator.routes, self.ledgers.get(&epoch)) else {
+            return Routing::default();
+        };
+        let Some(mut versions) = window.plans().map(|it| routes.versions(it)) else {
+            return Routing::default();
+        };
+        let sent = window.sent_under().map(|it| routes.versions(it)).filter(|it| it.oldest <= it.newest);
+        versions.oldest = sent.map_or(versions.oldest, |it| it.oldest.min(versions.oldest));
+        Routing::of_window(epoch, versions)
     }
 
     /// How many shards share a window. After a restore, it may have been counted on more than the plan of its second has.
@@ -247,6 +254,7 @@ impl Windows {
             }
             let (window, version) =
                 (self.ledgers.get_mut(&epoch).expect("it is open"), delivered.sketch.plan);
+            window.note_sent_under(version);
             let translation = self.translator.find(epoch, version..=version, window.named_by());
             let translated = translation.filter(|_| !window.is_complete_under(version)).map(|it| {
                 let (sketch, fit) = it.apply(&delivered.sketch, epoch);
@@ -273,6 +281,7 @@ impl Windows {
             return;
         }
         let window = self.ledgers.get_mut(&epoch).expect("it is open");
+        window.note_sent_under(version);
         let translation = self.translator.find(epoch, version..=version, window.named_by());
         if let Some(it) = translation.filter(|_| !window.is_complete_under(version)) {
             close.plan = it.version().unwrap_or(version);

@@ -59,6 +59,7 @@ pub(in crate::routes) async fn is_uncounted(
 ) -> Result<bool, Error> {
     let (status, precision) = (Status::Complete, Precision::Exact);
     let idle = SavedMinute {
+        is_superseded: false,
         status,
         precision,
         by_protocol: [Count::ZERO; 6],
