@@ -207,3 +207,17 @@ the sketch. The files follow the data's path.
 - [Measurements of 0.4.0](performance-0.4.0.md)
 - [Measurements from 0.6.0 until just before 0.8.0](performance-0.6.0.md)
 - [A manual by tasks](manual.md)
+- [A restore merges](a-restore-merges.md)
+- [An upgrade is a pause](an-upgrade-is-a-pause.md)
+- [Four rules for a change of rows](four-rules-for-rows.md)
+- [Links have specimens of their own](link-specimens.md)
+- [Matches on length, behind receive offload](merged-segments.md)
+- [A replica goes by the age of its alarms](overload-by-age.md)
+- [Floods between pulses, and across a step](pulses-and-steps.md)
+- [Records that two exports share](shared-records.md)
+- [What a carrier stands for after a short gap](short-gaps.md)
+- [How a syslog server acknowledges](syslog-delivery.md)
+- [Turns at a paced edge](turns-at-a-paced-edge.md)
+- [Urgent work at the controllers](urgent-work-at-the-controllers.md)
+- [What a BGP sync may conclude](what-a-bgp-sync-may-conclude.md)
+- [What a minute is owed](what-a-minute-is-owed.md)

@@ -36,6 +36,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Weak floods in thin flows were late or missed](caution-hid-floods-in-thin-flows.md)
 - [A step back behind uneven scans got 0.75 times a limit blocked](uneven-scans-hide-a-step.md)
 - [A faultless cache with wandering scans hid nine bursts in a row](wandering-scans-hid-bursts.md)
+- [One step of an IPFIX clock hid a flood of two seconds](one-step-hid-a-flood.md)
+- [Probes behind a repeater lost floods and blocked a host](routers-behind-a-repeater.md)
 
 ## sFlow turns and stalls
 
@@ -71,6 +73,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A lasting flood after an agent's pulses was blocked late](pulses-hid-a-lasting-flood.md)
 - [Pulsing traffic hid an sFlow agent's next floods](pulses-hid-floods.md)
 - [A frozen uptime beside a draining path got 0.75 times a limit blocked](frozen-uptime-as-a-path-drains.md)
+- [A collector's deafness was taken for an agent's stall](collectors-deafness-was-taken-for-a-stall.md)
 
 ## Decoding and sampling rates
 
@@ -142,6 +145,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A loss in one second excused missing records in another](loss-hid-unequal-copies.md)
 - [Copies from two addresses counted twice if they shared no series](copies-that-share-no-series.md)
 - [After its collector restarted, an agent was taken for a copy of its former life](agent-taken-for-its-former-life.md)
+- [Adjacent complete windows held different copies](adjacent-windows-held-different-copies.md)
+- [Shared records blocked innocent hosts in three ordinary set-ups](shared-records-blocked-hosts.md)
 
 ## A rule's width and protocols
 
@@ -211,6 +216,10 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A working rate limit was taken for a miss](rate-limit-taken-for-a-miss.md)
 - [A poller that was away was taken for a filter that misses, or for a flood's end](dead-poller-widens-a-rule.md)
 - [Packets from before a filter counted as missed, and dropped TCP hid a miss](packets-before-the-filter-were-missed.md)
+- [A storm's first filters named single ports](first-filters-fitted-to-new-flows.md)
+- [Orders that reach a spared row were refused, or misdescribed](orders-in-a-spared-row.md)
+- [A returning replica dropped the service](returning-replica-dropped-the-service.md)
+- [A slow commit gave a customer's total a rule too many](slow-commit-added-up-picks.md)
 
 ## Rules that ended too soon or too late
 
@@ -316,6 +325,10 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A cover that waited at a full edge ended in mid-flood](waiting-cover-ends-in-mid-flood.md)
 - [An order on a subnet's cover ended its matches in mid-flood](order-ended-a-subnets-cover.md)
 - [A rule ends in mid-flood, since the export counts frames and nftables does not](frames-ended-a-rule.md)
+- [A rule's end that committed late took the filter off a flood that was back](late-end-let-a-flood-through.md)
+- [A total's rule began its quiet count again when its row changed hands](moved-row-restarted-a-totals-quiet-count.md)
+- [A removed row's rule ended in mid-flood](removed-rows-rule-ended-in-mid-flood.md)
+- [One short gap a minute kept every rule](short-gaps-kept-every-rule.md)
 
 ## Attack records and reports
 
@@ -380,6 +393,9 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [An ended attack record lost its sources](ended-record-lost-its-sources.md)
 - [The alert of a host with its own row recorded one second of its flood](host-rows-alert-recorded-one-second.md)
 - [A record has more drops than its edges reported](record-has-more-drops-than-its-edges.md)
+- [A change of rows left complete zeros in an attack's record](changed-rows-left-zeros-in-a-record.md)
+- [A flood on an address with an order was in no incident](flood-on-an-order-had-no-incident.md)
+- [Hidden floods passed an audition, and two records lay outside their bounds](four-seeds-of-0.8.0.md)
 
 ## Edges and their budgets
 
@@ -468,6 +484,15 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A flood in long flows never steps up](long-flows-never-step-up.md)
 - [Doubt about usual traffic holds back a step](doubted-service-holds-back-a-step.md)
 - [A clock step, a backlog, impossible records or chance blackholed a filtered host](doubt-raised-a-step.md)
+- [An order's community was on no route, or on another's](community-on-the-wrong-routes.md)
+- [Neighbours' innocent bursts gave one flood a cover](innocent-bursts-gave-a-cover.md)
+- [Merged TCP segments passed an installed filter, and then ended its rule](merged-segments-passed-a-filter.md)
+- [Another customer's new row took a cover off a flooded address](new-row-took-a-cover-off-its-customer.md)
+- [An edge on an old disk replaced the routers' filters](old-disk-replaced-the-routers-filters.md)
+- [A paced edge denied a filter that it had](paced-edge-denied-its-filter.md)
+- [At a paced edge, a flood waited for orders and communities](paced-edge-held-floods-back.md)
+- [Among many edges, a stray filter outstayed its ten seconds by minutes](stray-filters-waited-for-turns.md)
+- [A withdrawn blackhole stayed on the routers, unsaid](withdrawn-blackhole-stayed-unsaid.md)
 
 ## Hooks
 
@@ -500,6 +525,9 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Two changes of leader during one slow `ban` left the host banned](two-failovers-left-a-ban.md)
 - [After a leader's restart, a FastNetMon `unban` overtook its `ban`](unban-overtakes-ban.md)
 - [`status` did not name a host that its script could not ban](unbanned-host-was-not-named.md)
+- [A critical page waited behind minor ones](critical-page-waited.md)
+- [An order for one port made a script ban a whole host](order-for-one-port-banned-a-host.md)
+- [Syslog lost messages in five ways](syslog-lost-messages.md)
 
 ## Windows, minutes and history
 
@@ -563,6 +591,12 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A machine that reboots beside a drained one does not rejoin (open)](reboot-beside-a-missing-machine.md)
 - [A controller's pledge stopped commits when its holder died](pledge-stopped-commits.md)
 - [A window is refused after an orderly restart of every node](window-refused-after-an-orderly-restart.md)
+- [A shard that had been cut off saved its minutes empty](cut-off-shard-saved-empty-minutes.md)
+- [A restarted collector's older counts came after their minute was saved](earlier-lifes-counts-came-too-late.md)
+- [After a shard's long outage, a minute was saved under a later owner](minute-saved-under-the-next-owner.md)
+- [A paused replica stopped the replay of a minute](paused-replica-stopped-the-replay.md)
+- [A minute with every record was saved partial, and marked superseded](whole-minute-partial-and-superseded.md)
+- [Windows were complete where the export showed a doubt](windows-hid-a-doubt-that-showed.md)
 
 ## Damaged and full disks
 
@@ -584,6 +618,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [Wrong clocks deleted every attack record](wrong-clocks-delete-attack-records.md)
 - [A controller with a full disk recorded no attacks, and nothing said so](full-disk-raised-no-alert-on-records.md)
 - [Deleting attack records did not restart their recording](deleted-records-made-no-room.md)
+- [A panic was taken for a damaged disk](panic-taken-for-damage.md)
 
 ## Restores and upgrades
 
@@ -626,6 +661,27 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A new certificate authority ended every drain in silence](new-authority-ended-drains.md)
 - [A shard that was added again after a restore got new names, and lost its minutes](shard-added-again-got-new-names.md)
 - [Two of the manual's recipes left out a step](two-recipes-left-out-a-step.md)
+- [A backup lacked what one follower had missed of an attack](backup-had-one-controllers-records.md)
+- [Backups to SMB or NFS shares would fail](backups-to-shares.md)
+- [With a file capability, a node aborted on Linux before 6.4](file-capability-aborted-a-node.md)
+- [A collector's last delta was too long to send](last-delta-too-long.md)
+- [After an upgrade, a minute was saved before its flows were in](minute-saved-before-its-flows.md)
+- [One flipped bit at one replica stopped every backup](one-bad-copy-stopped-backups.md)
+- [A restore put in force an edit that was never reloaded](restore-applied-a-draft.md)
+- [A restore kept either a replica's minutes or the backup's](restore-chose-between-minutes.md)
+- [A restore listed a customer's token as a viewer's](restore-listed-tokens-without-terms.md)
+- [A restore failed on a mounted data folder](restore-moved-a-mount-point.md)
+- [A restore over damaged controllers never finished](restore-waited-for-damaged-records.md)
+- [Running `restore` again abandoned the backup](second-restore-forgot-the-backup.md)
+- [A second start after a restore applied a draft](second-start-after-a-restore.md)
+- [Windows that a replica had stored dropped later counts](stored-windows-dropped-parcels.md)
+- [Stray files stopped backups, or swelled them](stray-files-in-backups.md)
+- [An upgrade lost counts of routers that export twice](upgrade-changed-between-copies.md)
+- [Just after an upgrade, a complete window was a 404](upgrade-denied-complete-windows.md)
+- [An upgrade ended a node whose new port was taken](upgrade-ended-a-node-on-a-taken-port.md)
+- [An upgrade forgot half of a flood](upgrade-forgot-half-a-flood.md)
+- [An upgrade left zombies](upgrade-left-zombies.md)
+- [An upgrade lost the counts of a collector that had stopped](upgrade-lost-an-absent-collectors-counts.md)
 
 ## Controllers, elections and provisional filters
 
@@ -653,6 +709,10 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A change in doubt was committed after a later one](change-in-doubt-followed-a-later-one.md)
 - [A command was made twice, and undid a colleague's](command-made-twice.md)
 - [Filters lapse after the controllers and then an edge are cut off](filters-lapse-after-two-cuts.md)
+- [Commits waited behind the replicas' alarms](commits-waited-for-detection.md)
+- [A controller took up to 48 s to return while thousands of attacks went on](controller-returned-slowly.md)
+- [An enforcer's restart lost the proof of an uncommitted filter](restarted-enforcer-lost-a-warrant.md)
+- [Two controllers that returned from a power cut blocked no new flood](two-controllers-back-from-a-power-cut-blocked-nothing.md)
 
 ## Plans and the customer file
 
@@ -726,6 +786,24 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [An unquoted comma in a list gave prefixes to the wrong customer](list-had-a-cell-too-many.md)
 - [A prefix that flapped in a list lost its filter](sync-ended-a-rule.md)
 - [A large reload held up commits, and failed although it took effect](large-reload-held-up-commits.md)
+- [One token's changes folded everybody's audit entries of single rows](audit-entries-of-rows-were-folded-early.md)
+- [An admin's blackhole passed to a customer that had not opted in](blackhole-passed-to-the-next-owner.md)
+- [While rows changed, no node could be added, retired or replaced](changing-rows-forbade-changing-nodes.md)
+- [A `community` in a prefix's row was ignored with no word](community-in-a-prefixs-row-was-ignored.md)
+- [Raising one limit of a host took its other limits away](hosts-own-row-lost-its-other-limits.md)
+- [An order for a link took the wrong rows, or more when it was repeated](link-order-took-the-wrong-rows.md)
+- [A lost dynamic or disabled session removed its rows](lost-dynamic-session-removed-rows.md)
+- [A new customer's addresses had no filter for six seconds](new-row-lifted-a-filter-early.md)
+- [One customer's cell stopped the BGP sync](one-cell-stopped-the-bgp-sync.md)
+- [An outage of every session counted against a missing row](outage-counted-against-a-missing-row.md)
+- [The carrier's own prefixes matched no `origin_as`](own-prefixes-matched-no-origin.md)
+- [A limit that had been raised still blocked](raised-limit-ignored-after-an-outage.md)
+- [One refused change of owner held up every new prefix](refused-takeover-held-up-new-prefixes.md)
+- [A removed row doubled a preview's peak](removed-row-doubled-a-previews-peak.md)
+- [Removing an idle row threw away every customer's counts](removed-row-emptied-other-rows.md)
+- [A collector that was retired during a shard's outage took its counts along](retirement-in-an-outage-lost-counts.md)
+- [A retirement trusted a collector that the same reload moved](retirement-trusted-a-replaced-collector.md)
+- [Splitting a row ended an operator's rule unsaid](split-row-ended-an-order-unsaid.md)
 
 ## Keys, tokens and bundles
 
@@ -767,6 +845,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [`attacks show` failed with a customer's token](attack-unreadable-with-a-customers-token.md)
 - [A customer's history of a network lacked its own inner rows](customers-history-lacked-its-inner-rows.md)
 - [Customers saw how many edges there are, and how many were down](customers-saw-the-counts-of-edges.md)
+- [A local proxy served every customer's traffic with no token](proxy-showed-every-customer.md)
+- [A warning showed a customer the former owner's traffic](warning-showed-the-former-owner.md)
 
 ## Overload
 
@@ -790,6 +870,11 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A long never-block list stalled every controller in a storm](never-block-list-stalls-a-storm.md)
 - [One carpet stalled all three rationed replicas](one-carpet-stalls-three-rationed-replicas.md)
 - [A move between shards was said to delay a weak flood](move-said-to-delay-a-weak-flood.md)
+- [One order with thousands of matches froze every controller, and a link's dry run stalled the collectors](order-with-many-matches-froze-the-controllers.md)
+- [Replicas with too much load blocked nearly every flood late](overloaded-replicas-blocked-late.md)
+- [A collector's short pause hid the floods in its socket](paused-collector-forgot-floods.md)
+- [Readers could take a controller past its memory, and a long customer file could never be listed](readers-filled-a-controller.md)
+- [Readers of an edge held up its blocks](readers-held-up-an-edge.md)
 
 ## Screens, commands and advice
 
@@ -829,6 +914,9 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A drain overlooked a missing template](drain-overlooked-a-missing-template.md)
 - [A drain overlooked a router that had just been split](drain-overlooked-a-young-split.md)
 - [An idle router forbade every drain](idle-router-forbade-every-drain.md)
+- [A full link had no warning, or a late one](full-link-had-no-warning.md)
+- [Screens and messages that misled](screens-that-misled.md)
+- [`warn_at` missed a total of several rows](total-never-warned.md)
 
 ## Others
 
@@ -872,3 +960,5 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A handover put off the end of every order](handover-put-off-every-order.md)
 - [An edge's restart made two vectors look like pulses](restarted-edge-looked-like-a-pulses-end.md)
 - [A SYN flood's matches gave way to the whole signature behind a probe](syn-matches-leaked-behind-a-probe.md)
+- [Changes of rows under a wide rule were late or failed](changes-under-a-wide-rule-were-late.md)
+- [A collector that was back before its router ended a rule in mid-flood](returning-collector-ended-a-rule.md)
