@@ -597,6 +597,7 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A paused replica stopped the replay of a minute](paused-replica-stopped-the-replay.md)
 - [A minute with every record was saved partial, and marked superseded](whole-minute-partial-and-superseded.md)
 - [Windows were complete where the export showed a doubt](windows-hid-a-doubt-that-showed.md)
+- [A shard that heard no controller saved a minute under the former owner](cut-off-shard-saved-a-former-owners-minute.md)
 
 ## Damaged and full disks
 
@@ -962,3 +963,4 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [A SYN flood's matches gave way to the whole signature behind a probe](syn-matches-leaked-behind-a-probe.md)
 - [Changes of rows under a wide rule were late or failed](changes-under-a-wide-rule-were-late.md)
 - [A collector that was back before its router ended a rule in mid-flood](returning-collector-ended-a-rule.md)
+- [Restarting the replicas in turn forgot half of a flood](restarted-replicas-forgot-half-a-flood.md)

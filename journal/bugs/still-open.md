@@ -16,7 +16,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | If an sFlow agent's uptime stands still among other faults, [0.75 times a limit is blocked](../frozen-uptime.md#what-remains) in 6 of 16,000 runs. The guarantees allow under 1 in 1,000. | `known_issue_an_uptime_that_stands_still` |
 | Behind an sFlow agent with two delays close together, [3 of 4,000 floods of two seconds](../frozen-uptime.md#what-remains) are missed. It has not been traced. | `known_issue_a_flood_of_two_seconds_is_blocked_in` |
 | If undeclared copies become two routers with the same few senders, and one has a sixth of the records or loses a fifth of its datagrams, they [still count once](shared-scan-made-copies-add-up.md), in partial windows. With 3 and 10% loss, a flood that needs both is blocked after 7 and 14 s. | `known_issue_former_copies` |
-| Restarting the replicas in turn, or adding a shard, forgets the half of a flood that a flow cache has already exported, so a short one is never blocked. | `ops/restarted_replicas_forget_half_of_a_flood` |
+| Restarting the replicas in turn, or adding a shard, forgets the half of a flood that a flow cache has already exported, so a short one is never blocked. [A fix](restarted-replicas-forgot-half-a-flood.md) has yet to meet the simulator. | `ops/restarted_replicas_forget_half_of_a_flood` |
 | [Records that two exports share](../shared-records.md) count twice if they come from under ten senders, or are a small part of exports in two formats. Two real routers in two formats that meet the same senders count once. | none |
 | [Several faults of an exporter at once](../pulses-and-steps.md) can block a host, hide a short flood or leave a complete window wrong. A flood of two seconds is missed in 31% of runs near clock steps, and quick pulses with no counters can hide one. | the exporters' `known_issue_` tests |
 | UDP packets of 20 bytes are exported with both ports zero, and get matches that hit none of them. | `matches/headerless_udp_passes_its_filter` |
@@ -30,6 +30,9 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | `near_limit` counts trusted sources' traffic, and misses short bursts that only several rows together bring near a total. A link does not count frames that are not IP if they come as IPFIX or NetFlow. | `api/trusted_traffic_raises_near_limit` |
 | A removal that got a 404 is made by its repeat under the same `Idempotency-Key`, if the row or drain has been added since. | `api/refused_change_is_made_by_its_repeat` |
 | A token that makes over 2% of the audit log's entries has its own changes of single rows folded into counts before their 30 days. | `known_issue_a_token_can_fold` |
+| A shard that is cut off from every controller saves a minute under the owners before a change that it missed, and then marks it superseded. A former owner's token does not show it. If only some collectors missed that change too, the minute is left out of the sum, as partial. | none |
+| With dual export, an upgrade once lost 2 of 101,922 records. What only a stopped collector had heard of an unfinished window is lost when all replicas restart. | `upkeep/upgrade_loses_counts_of_dual_export`, in some runs |
+| A syslog receiver that never closes after the end of its input [gets each batch again](../syslog-delivery.md), while `status` names the hook. | none |
 
 ## Storms and overload
 
@@ -97,3 +100,4 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | No window completes behind softflowd's load balancing in NetFlow v9. An IPFIX router that restarts on the same port can be called silent. One dead collector of two leaves every second partial. | `routers/balanced_softflowd_is_never_complete`, and `routers/restarted_ipfix_router_is_called_silent` in some runs |
 | A total's rules start their quiet count again at every short gap of a router or collector. | none |
 | At a paced edge, one order of hundreds of routes, or a change of the edge's own settings, is sent at once and can delay a flood. This is known from reading the code. | none |
+| While a collector has missed a plan that adds or moves a row, its windows are partial for every customer, though the other rows' counts are whole. | none |
