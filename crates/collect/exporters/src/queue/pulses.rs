@@ -55,7 +55,7 @@ impl Pulses {
     }
 
     pub(super) fn are_likely(&self) -> bool {
-        self.count == ENOUGH
+        self.count == ENOUGH && self.sampled_at - self.resumed.0 <= *PULSE.end()
     }
 
     /// It has sent a backlog, and has caught up.
