@@ -20,7 +20,7 @@ Windows cannot be mended, since sketches are sums. A second score of the single 
 
 ## Translations and relays
 
-Clues leave out packets and bytes. Runs and numbered records keep them, since only lengths tell one tunnel's records apart.
+Clues leave out a lone packet's length. Leaving out all amounts [linked real routers](bugs/two-caches-with-the-same-senders-counted-once.md). Runs and numbered records keep every length, since only lengths tell one tunnel's records apart.
 
 A feed with too few senders for a series offers whole datagrams, with their numbers and clocks. Generators in lockstep send the same, and their flood would then count once. So a stream offers them only after ten senders or sizes, or if its numbers began above 65,535. One test had cloned a router byte for byte, and now gives the clone numbers of its own.
 

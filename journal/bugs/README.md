@@ -72,6 +72,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 - [An agent's many short pauses got half of a limit blocked](short-pauses-add-up.md)
 - [A lasting flood after an agent's pulses was blocked late](pulses-hid-a-lasting-flood.md)
 - [Pulsing traffic hid an sFlow agent's next floods](pulses-hid-floods.md)
+- [One lull let an agent's later pauses block its hosts](an-old-lull-let-a-paused-agent-block.md)
+- [Routers whose caches listed the same senders counted once](two-caches-with-the-same-senders-counted-once.md)
 - [A frozen uptime beside a draining path got 0.75 times a limit blocked](frozen-uptime-as-a-path-drains.md)
 - [A collector's deafness was taken for an agent's stall](collectors-deafness-was-taken-for-a-stall.md)
 
