@@ -33,6 +33,7 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | A shard that is cut off from every controller saves a minute under the owners before a change that it missed, and then marks it superseded. A former owner's token does not show it. If only some collectors missed that change too, the minute is left out of the sum, as partial. | none |
 | With dual export, an upgrade once lost 2 of 101,922 records. What only a stopped collector had heard of an unfinished window is lost when all replicas restart. | `upkeep/upgrade_loses_counts_of_dual_export`, in some runs |
 | A syslog receiver that never closes after the end of its input [gets each batch again](../syslog-delivery.md), while `status` names the hook. | none |
+| Two addresses whose datagrams are alike byte for byte, sequence numbers included, are [taken for a relay's copies](../shared-records.md). If they are real routers, a flood that needs both passes, though P1 owes it a block. 0.8.0 added them up. | none |
 
 ## Storms and overload
 
