@@ -6,6 +6,8 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 
 | what goes wrong, and when | test |
 | --- | --- |
+| While each of two collectors reaches a different replica, the minute is saved for good as partial, with 9,900 of 12,000 records. A replica waits for a silent collector only if a sibling says that it is owed deltas, and not if the sibling merely hears it. | `history/split_collectors_minute_is_saved_short` |
+| An sFlow agent that pauses repeatedly within ten seconds of a lull may [pass for pulses](../pulses-and-steps.md), and get an innocent host blocked. This is new since 0.8.0, and known from reading the code. | none |
 | A flood whose rest imitates the service, and leaves its target just over the limit, can [pass for 3 to 8 s](../the-rest-of-a-changed-flood.md). That was 2 of 280 floods of real packets, and [2 of 1,200 mixed floods](../mimics-and-first-filters.md#a-quiet-service-seems-spared-by-luck) in the simulator. | `matches/random_floods_are_stopped` with `IN_TIME=1 EXPORTER=nfprobe SEED=9103` |
 | Beside a mimic that leaves its target under the limit, a service with five samples a second [loses over a twentieth of its packets](../mimics-and-first-filters.md#a-quiet-service-seems-spared-by-luck) in two runs of five. | the alarm crate's `bounds::table_of_quiet_services` prints it |
 | A mixed flood with a mimic can [pass for 3 s](../final-check-0.8.0.md#seeds-fuzzers-and-installs). | seeds 5000890080 and 5000890130 |
@@ -102,3 +104,4 @@ This is the README's list, in full. A `known_issue_` name is the start of a Rust
 | A total's rules start their quiet count again at every short gap of a router or collector. | none |
 | At a paced edge, one order of hundreds of routes, or a change of the edge's own settings, is sent at once and can delay a flood. This is known from reading the code. | none |
 | While a collector has missed a plan that adds or moves a row, its windows are partial for every customer, though the other rows' counts are whole. | none |
+| Real IPFIX routers with whole-second stamps and many common senders get 3 to 5 of 28 windows partial for a handover. Their floods are blocked in time. This is new since 0.8.0, and has not been traced. | none |
