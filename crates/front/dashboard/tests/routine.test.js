@@ -29,7 +29,9 @@ test("a list's changes are shown before they are made, and one that looks cut sh
   await see(page, "row 198.18.2.0/24 (<b>cora)");
   assert.equal((await cluster.get(SERVER, "plans")).version, 1);
   const others = page.getByLabel("Customers that the list does not name");
+  await see(page, "row 198.19.0.0/24");
   await others.selectOption("true");
+  await page.getByText("row 198.19.0.0/24").first().waitFor({ state: "hidden" });
   await press(page, "Sync…");
   await see(page, "2 added, 0 removed, 0 changed", "dialog");
   await page.keyboard.press("Escape");
